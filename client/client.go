@@ -49,6 +49,7 @@ type Client struct {
 	queryPaths    *queryPaths
 	queryServices *sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
 	callPacers    *sync.Map // From address to *callPacer.
+	verifiedNames *verifiedNames
 	// snapshot is set in a result of OpenSnapshot, which shares all other fields.
 	snapshot series.Snapshot
 	// usesArithmeticMeans is set in a result of WithArithmeticMeans.
@@ -82,7 +83,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 			}
 		}
 	}
-	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map)}
+	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map), verifiedNames: new(verifiedNames)}
 	c.dialer.SetDialFunc(options.DialContext)
 	c.dialer.DetectGateway(ctx)
 	c.dialer.DetectMismatchObserver(ctx)

@@ -52,6 +52,20 @@ func (c *Client) fetchPages(ctx context.Context, query *pb.QueryRequest, cursors
 	if err != nil {
 		return err
 	}
+	var newIDs []series.StreamID
+	for _, current := range cursors {
+		if !current.isStarted {
+			newIDs = append(newIDs, current.id)
+		}
+	}
+	if err := c.checkReadIDs(ctx, newIDs); err != nil {
+		return err
+	}
+	return c.fetchUncheckedPages(ctx, query, cursors, pageBytes)
+}
+
+// fetchUncheckedPages is fetchPages without checkReadIDs.
+func (c *Client) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest, cursors []*cursor, pageBytes int) error {
 	call := routedCall{client: c, ranges: make([]uint32, len(cursors))}
 	for index, current := range cursors {
 		call.ranges[index] = series.RangeOf(current.id, c.RangeCount())

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -11,15 +12,28 @@ import (
 )
 
 // Describe returns the metadata of each of ids, or nil for an unknown stream.
+// Like every result, a stream has its canonical name, which series.IDFromName resolves to its ID.
 func (c *Client) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	pages, err := c.fetchSinglePages(ctx, &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{}}}, ids, series.AllTime)
-	if err != nil {
+	keyedIDs := slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool { return id.Version() != keyedStreamsVersion })
+	if err := c.checkReadIDs(ctx, keyedIDs); err != nil {
+		return nil, err
+	}
+	return c.describeStored(ctx, ids)
+}
+
+// describeStored is Describe without checkReadIDs.
+func (c *Client) describeStored(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	cursors := newCursors(ids, series.AllTime)
+	if err := c.fetchUncheckedPages(ctx, &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{}}}, cursors, 0); err != nil {
 		return nil, err
 	}
 	streams := make([]*series.Stream, len(ids))
-	for index, page := range pages {
-		if page.Stream != nil {
-			streams[index] = new(page.Stream.ToSeries())
+	for index, current := range cursors {
+		if stream := current.pages[0].Stream; stream != nil {
+			streams[index] = new(stream.ToSeries().WithCanonicalName())
 		}
 	}
 	return streams, nil
@@ -38,8 +52,7 @@ func (c *Client) SearchStreams(ctx context.Context, search string, filter series
 	return c.listStreams(ctx, search, filter, limit, listOptions{})
 }
 
-// FindStreamsWithOwnIDs is FindStreams for the streams whose IDs are not derived from their names.
-// A node of a release up to 8e01133 also returns its other streams.
+// FindStreamsWithOwnIDs is FindStreams for the streams whose IDs are not the series.LiteralID of their names.
 func (c *Client) FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error) {
 	streams, _, err := c.listStreams(ctx, "", filter, limit, listOptions{onlyOwnIDs: true})
 	return streams, err
@@ -66,11 +79,15 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 	if limit < 0 || limit > math.MaxInt32 {
 		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
 	}
+	if err := filter.ValidateComparisons(); err != nil {
+		return nil, 0, err
+	}
+	after := series.Stream{ID: filter.After.ID, Name: filter.After.BaseName()}
 	var mutex sync.Mutex
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
-			Search: search, After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID),
-			DeletedSince: uint64(options.deletedSince), OnlyOwnIds: options.onlyOwnIDs}
+			Search: search, After: pb.NewStream(after), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID),
+			DeletedSince: uint64(options.deletedSince), OnlyOwnIds: options.onlyOwnIDs, Comparisons: pb.NewTagComparisons(filter.Comparisons)}
 		response, err := service.ListStreams(ctx, request)
 		if err != nil {
 			return err
@@ -78,10 +95,13 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 		if search != "" && !response.SupportsSearch {
 			return series.Errorf(series.CodeInvalid, "a node has ignored search=%q; upgrade the servers", search)
 		}
+		if len(filter.Comparisons) > 0 && !response.SupportsComparisons {
+			return series.Errorf(series.CodeInvalid, "a node has ignored the tag %q; upgrade the servers", filter.Comparisons[0])
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, stream := range response.Streams {
-			streams = append(streams, stream.ToSeries())
+			streams = append(streams, stream.ToSeries().WithCanonicalName())
 		}
 		if matchCount += int(response.MatchCount); limit > 0 && len(streams) > 4*limit {
 			streams = series.SortStreams(streams, limit)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -42,8 +43,9 @@ var (
 
 // routeTable is an immutable map from range to owner.
 type routeTable struct {
-	clusterID uint64
-	routes    *producer.RouteTable
+	clusterID   uint64
+	routes      *producer.RouteTable
+	formerNames formernames.Record
 	// superseded is closed when a newer table exists.
 	superseded chan struct{}
 }
@@ -71,16 +73,20 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 			return nil, series.Errorf(series.CodeUnavailable, "routing table has no ranges")
 		}
 		unassigned := producer.NewUnassignedTable(int(update.RangeCount))
-		merged = &routeTable{update.ClusterId, unassigned, make(chan struct{})}
+		merged = &routeTable{clusterID: update.ClusterId, routes: unassigned, superseded: make(chan struct{})}
 	}
 	if update.ClusterId != merged.clusterID {
 		return nil, series.Errorf(series.CodeUnavailable, "server belongs to cluster %016x, expected %016x", update.ClusterId, merged.clusterID)
 	}
+	formerNames := merged.formerNames
+	if received := formernames.Record(update.FormerNames); received.GetPhase() > formerNames.GetPhase() {
+		formerNames = received
+	}
 	routes, err := merged.routes.Merge(update)
-	if err != nil || routes == merged.routes {
+	if err != nil || routes == merged.routes && formerNames == merged.formerNames {
 		return merged, err
 	}
-	return &routeTable{merged.clusterID, routes, make(chan struct{})}, nil
+	return &routeTable{merged.clusterID, routes, formerNames, make(chan struct{})}, nil
 }
 
 // routeWatcher keeps the routing table current by watching several nodes in different

@@ -21,6 +21,7 @@ func (c *Client) ReadsPartialSnapshot() bool { return c.snapshot.IsPartial }
 // addStatusStreams returns a selection that also has the status streams of the selected ones,
 // without which an analysis of the snapshot would take flagged samples for measurements.
 // It also adds the other part of each rectangular phasor, without which resampling would miss a rotation.
+// It replaces a filter with comparisons by a list, because the nodes would ignore those.
 func (c *Client) addStatusStreams(ctx context.Context, selection series.SnapshotSelection) (series.SnapshotSelection, error) {
 	selectsAllStreams := !series.SnapshotSelection{Streams: selection.Streams, Filter: selection.Filter}.IsPartial()
 	if err := selection.Validate(); err != nil || selectsAllStreams {
@@ -46,12 +47,15 @@ func (c *Client) addStatusStreams(ctx context.Context, selection series.Snapshot
 		return err
 	})
 	selectedCount := len(isSelected)
-	if maps.Copy(isSelected, isStatus); err != nil || len(isSelected) == selectedCount {
+	if maps.Copy(isSelected, isStatus); err != nil || len(isSelected) == selectedCount && len(selection.Filter.Comparisons) == 0 {
 		return selection, err
 	}
+	if len(isSelected) == 0 { // An empty list would select every stream.
+		return selection, series.Errorf(series.CodeNotFound, "no stream matches the tag %q and the rest of the filter", selection.Filter.Comparisons[0])
+	}
 	if len(isSelected) > maxListedSnapshotStreams {
-		return selection, series.Errorf(series.CodeTooLarge, "the selection omits status streams or parts of rectangular phasors, and has %d streams with them, limit is %d; "+
-			"select fewer streams, or use a filter that also matches those streams", len(isSelected), maxListedSnapshotStreams)
+		return selection, series.Errorf(series.CodeTooLarge, "the selection compares tags, or omits status streams or parts of rectangular phasors, "+
+			"and has %d streams with those, limit is %d; select fewer streams, or use a filter without comparisons that also matches those streams", len(isSelected), maxListedSnapshotStreams)
 	}
 	return series.SnapshotSelection{Streams: slices.Collect(maps.Keys(isSelected)), Interval: selection.Interval}, nil
 }

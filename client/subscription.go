@@ -35,6 +35,12 @@ type Subscription struct {
 // the call returns. Applying its changes in order gives the stored state; an overwritten value may be skipped.
 // ctx bounds only this call. The caller must close the subscription.
 func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subscription, error) {
+	if comparisons := options.Filter.Comparisons; len(comparisons) > 0 && len(options.IDs) == 0 {
+		return nil, series.Errorf(series.CodeInvalid, "tag %.64q: a subscription cannot select by a comparison; list the streams, or use KEY=VALUE", comparisons[0])
+	}
+	if err := c.checkReadIDs(ctx, options.IDs); err != nil {
+		return nil, err
+	}
 	lifetime, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	stopWatching := context.AfterFunc(c.ctx, func() { cancel(newClosedError()) })
 	s := &Subscription{close: func() {

@@ -1,77 +1,125 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/series"
 )
 
-const updateTagsTimeout = 30 * time.Second
+const (
+	updateTagsTimeout = 30 * time.Second
+	// An owner that refuses one update discards the later ones, which are sent again up to maxTagUpdateRounds times in all.
+	maxTagUpdateRounds = 8
+)
 
-// UpdateTags sets the tags in changes on existing streams, and removes those whose value is empty.
-// Other tags remain. It returns when that is durable, and no later write of points undoes it.
-//
-// The update is atomic for each stream. Nothing changes if a stream does not exist,
-// or would get too many tags. If a concurrent call causes that, other streams may be updated. It needs the scopes read and write.
+// UpdateTags is UpdateEachStreamTags, but returns only the first failure. That has MayBeStored if any stream may have changed.
 func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes map[string]string) error {
-	return c.changeTags(ctx, ids, changes, false)
-}
-
-// AddTags is UpdateTags, but fails with CodeInvalid if a stream has another value for one of tags, even from a concurrent call.
-// Other streams may then be updated. A node of a release up to 8e01133 replaces the value instead.
-func (c *Client) AddTags(ctx context.Context, ids []series.StreamID, tags map[string]string) error {
-	return c.changeTags(ctx, ids, tags, true)
-}
-
-func (c *Client) changeTags(ctx context.Context, ids []series.StreamID, changes map[string]string, onlyAddsTags bool) error {
-	if len(changes) == 0 {
-		return series.Errorf(series.CodeInvalid, "no tag is set or removed")
-	}
-	updates, err := c.planTagUpdates(ctx, ids, changes)
+	outcomes, err := c.UpdateEachStreamTags(ctx, ids, changes)
 	if err != nil {
 		return err
 	}
+	return series.SummarizeTagOutcomes(outcomes)
+}
+
+// UpdateEachStreamTags sets the tags in changes on existing streams, and removes those whose value is empty.
+// Other tags remain, and no later write of points undoes it. It needs the scopes read and write.
+//
+// With an error, nothing has changed, as when a stream does not exist or would get too many tags at the start of the call.
+// Otherwise each of ids has its own outcome: its update is atomic, and a concurrent deletion or update can make only that one fail.
+func (c *Client) UpdateEachStreamTags(ctx context.Context, ids []series.StreamID, changes map[string]string) ([]series.TagOutcome, error) {
+	if len(changes) == 0 {
+		return nil, series.Errorf(series.CodeInvalid, "no tag is set or removed")
+	}
+	outcomes := make([]series.TagOutcome, len(ids))
+	pending := make([]*series.TagOutcome, len(ids))
+	for index, id := range ids {
+		outcomes[index].Stream.ID, pending[index] = id, &outcomes[index]
+	}
+	if err := c.checkTagUpdates(ctx, pending, changes); err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(pending, hasFailed); index >= 0 {
+		return nil, pending[index].Failure
+	}
 	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
 	defer writer.Close()
-	ack := writer.newRequestAck(ctx)
-	for _, update := range updates {
-		ack.write.AddTagUpdate(writer.layouts.getLayout(update), onlyAddsTags)
+	for round := 1; len(pending) > 0; round++ {
+		writer.sendTagUpdates(ctx, pending, changes)
+		// The refusal is also that of the updates which the owner has discarded with it, so the streams say whom it concerns.
+		pending = slices.DeleteFunc(pending, func(outcome *series.TagOutcome) bool {
+			failure := outcome.Failure
+			return failure == nil || failure.MayBeStored || failure.Code != series.CodeNotFound && failure.Code != series.CodeInvalid
+		})
+		err := c.checkTagUpdates(ctx, pending, changes)
+		if err == nil {
+			pending = slices.DeleteFunc(pending, hasFailed)
+		}
+		if err != nil || round == maxTagUpdateRounds {
+			for _, outcome := range pending {
+				outcome.Failure = cmp.Or(series.AsError(err), series.Errorf(series.CodeUnavailable, "concurrent calls have kept changing the selected streams"))
+			}
+			break
+		}
 	}
-	if _, err := writer.submitWrite(ctx, ack); err != nil {
-		return err
+	return outcomes, nil
+}
+
+func hasFailed(outcome *series.TagOutcome) bool { return outcome.Failure != nil }
+
+// checkTagUpdates gives each of outcomes the name of its stream, and the failure that its update would have now.
+func (c *Client) checkTagUpdates(ctx context.Context, outcomes []*series.TagOutcome, changes map[string]string) error {
+	ids := make([]series.StreamID, len(outcomes))
+	for index, outcome := range outcomes {
+		ids[index] = outcome.Stream.ID
 	}
-	return ack.Wait(ctx)
+	stored, err := c.Describe(ctx, ids)
+	for index, stream := range stored {
+		if outcome := outcomes[index]; stream == nil {
+			outcome.Failure = series.Errorf(series.CodeNotFound, "stream %s does not exist", cmp.Or(outcome.Stream.Name, ids[index].String()))
+		} else {
+			_, failure := planTagUpdate(*stream, changes)
+			outcome.Stream.Name, outcome.Failure = stream.Name, series.AsError(failure)
+		}
+	}
+	return err
+}
+
+// sendTagUpdates sets the Failure of each of outcomes.
+func (w *Writer) sendTagUpdates(ctx context.Context, outcomes []*series.TagOutcome, changes map[string]string) {
+	acks := make([]*Ack, len(outcomes))
+	for index, outcome := range outcomes {
+		ack := w.newRequestAck(ctx)
+		ack.write.AddTagUpdate(w.layouts.getLayout(shortenName(series.Stream{ID: outcome.Stream.ID, Name: outcome.Stream.Name, Tags: changes})))
+		var err error
+		acks[index], err = w.submitWrite(ctx, ack)
+		outcome.Failure = series.AsError(err)
+	}
+	for index, outcome := range outcomes {
+		if outcome.Failure == nil {
+			outcome.Failure = series.AsError(acks[index].Wait(ctx))
+		}
+	}
 }
 
 // CreateStreams creates those of streams that do not exist, without points. The others keep their names and tags.
 func (w *Writer) CreateStreams(ctx context.Context, streams ...series.Stream) (*Ack, error) {
-	ack := w.newRequestAck(ctx)
 	for _, stream := range streams {
 		if err := stream.Validate(); err != nil {
 			return nil, err
 		}
-		ack.write.AddDescription(w.layouts.getLayout(stream))
 	}
-	return w.submitWrite(ctx, ack)
-}
-
-// planTagUpdates returns the streams of ids, with changes as their tags.
-func (c *Client) planTagUpdates(ctx context.Context, ids []series.StreamID, changes map[string]string) ([]series.Stream, error) {
-	stored, err := c.Describe(ctx, ids)
+	streams, err := w.client.resolveWrittenStreams(ctx, streams)
 	if err != nil {
 		return nil, err
 	}
-	updates := make([]series.Stream, len(ids))
-	for index, stream := range stored {
-		if stream == nil {
-			return nil, series.Errorf(series.CodeNotFound, "stream %s does not exist", ids[index])
-		}
-		if updates[index], err = planTagUpdate(*stream, changes); err != nil {
-			return nil, err
-		}
+	ack := w.newRequestAck(ctx)
+	for _, stream := range streams {
+		ack.write.AddDescription(w.layouts.getLayout(stream))
 	}
-	return updates, nil
+	return w.submitWrite(ctx, ack)
 }
 
 func planTagUpdate(stored series.Stream, changes map[string]string) (series.Stream, error) {

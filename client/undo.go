@@ -43,7 +43,9 @@ func (c *Client) ListDeletions(ctx context.Context, filter series.DeletionFilter
 			return pb.ErrTooManyDeletions
 		}
 		for _, deletion := range response.GetDeletions() {
-			deletions = append(deletions, deletion.ToSeries())
+			listed := deletion.ToSeries()
+			listed.Stream = listed.Stream.WithCanonicalName()
+			deletions = append(deletions, listed)
 		}
 		return err
 	})

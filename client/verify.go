@@ -159,7 +159,7 @@ func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) 
 func newDamage(reported *pb.Damage, rangeIndex uint32, snapshotName string) Damage {
 	damage := Damage{Range: rangeIndex, Interval: reported.Interval.ToSeries(), Message: reported.Message, Snapshot: snapshotName}
 	if reported.Stream != nil {
-		damage.Stream = reported.Stream.ToSeries()
+		damage.Stream = reported.Stream.ToSeries().WithCanonicalName()
 	}
 	return damage
 }

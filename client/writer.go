@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -92,8 +93,36 @@ func (c *Client) NewWriterWithContext(ctx context.Context, options WriterOptions
 // StreamSet is a fixed list of streams that are sampled at the same times. Its
 // writes send each timestamp once and no stream IDs.
 type StreamSet struct {
-	writer *Writer
-	layout *producer.Layout
+	writer  *Writer
+	streams []series.Stream
+	// layout is nil until a write has resolved the names of streams, which can fail until the cluster has format version 5.
+	layout atomic.Pointer[producer.Layout]
+}
+
+func (s *StreamSet) resolveLayout(ctx context.Context) (*producer.Layout, error) {
+	if layout := s.layout.Load(); layout != nil {
+		return layout, nil
+	}
+	streams, err := s.writer.client.resolveWrittenStreams(ctx, s.streams)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkDistinctIDs(streams); err != nil {
+		return nil, err
+	}
+	s.layout.CompareAndSwap(nil, producer.NewLayout(streams, s.writer.client.RangeCount()))
+	return s.layout.Load(), nil
+}
+
+func checkDistinctIDs(streams []series.Stream) error {
+	seen := make(map[series.StreamID]bool, len(streams))
+	for _, stream := range streams {
+		if seen[stream.ID] {
+			return series.Errorf(series.CodeInvalid, "stream set contains %q (%s) twice", stream.Name, stream.ID)
+		}
+		seen[stream.ID] = true
+	}
+	return nil
 }
 
 // NewStreamSet validates streams, which must be distinct.
@@ -101,17 +130,24 @@ func (w *Writer) NewStreamSet(streams []series.Stream) (*StreamSet, error) {
 	if len(streams) == 0 {
 		return nil, series.Errorf(series.CodeInvalid, "stream set is empty")
 	}
-	seen := make(map[series.StreamID]bool, len(streams))
 	for _, stream := range streams {
 		if err := stream.Validate(); err != nil {
 			return nil, err
 		}
-		if seen[stream.ID] {
-			return nil, series.Errorf(series.CodeInvalid, "stream set contains %q (%s) twice", stream.Name, stream.ID)
-		}
-		seen[stream.ID] = true
 	}
-	return &StreamSet{w, producer.NewLayout(streams, w.client.RangeCount())}, nil
+	if err := checkDistinctIDs(streams); err != nil {
+		return nil, err
+	}
+	set := &StreamSet{writer: w}
+	if hasPlainNames(streams) {
+		set.layout.Store(producer.NewLayout(streams, w.client.RangeCount()))
+		return set, nil
+	}
+	for _, stream := range streams {
+		stream.Tags = maps.Clone(stream.Tags)
+		set.streams = append(set.streams, stream)
+	}
+	return set, nil
 }
 
 // Write writes one frame for each timestamp. values[frame*streamCount+column]
@@ -126,7 +162,11 @@ func (s *StreamSet) Write(ctx context.Context, times []int64, values []float64) 
 //
 // Until the cluster has format version 5, the write is refused with series.CodeUnavailable, and retried.
 func (s *StreamSet) WriteRun(ctx context.Context, run series.RunID, times []int64, values []float64) (*Ack, error) {
-	frames := batch.Frames{Times: times, Values: values, ColumnCount: s.layout.GetColumnCount()}
+	layout, err := s.resolveLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	frames := batch.Frames{Times: times, Values: values, ColumnCount: layout.GetColumnCount()}
 	if len(values) != len(times)*frames.ColumnCount {
 		return nil, series.Errorf(series.CodeInvalid, "write has %d values, expected %d times x %d streams", len(values), len(times), frames.ColumnCount)
 	}
@@ -134,11 +174,11 @@ func (s *StreamSet) WriteRun(ctx context.Context, run series.RunID, times []int6
 		return nil, err
 	}
 	if s.writer.hasRounds.Load() && len(values) <= maxGatheredPoints/2 {
-		return s.writer.applyCall(ctx, func(now time.Time) *Ack { return s.writer.gatherFrames(now, s.layout, run, frames) })
+		return s.writer.applyCall(ctx, func(now time.Time) *Ack { return s.writer.gatherFrames(now, layout, run, frames) })
 	}
 	ack := s.writer.newAck()
 	ack.write.Run = run
-	ack.write.AddFrames(s.layout, frames)
+	ack.write.AddFrames(layout, frames)
 	return s.writer.submitWrite(ctx, ack)
 }
 
@@ -149,6 +189,10 @@ func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
 		if err := runs[index].validate(); err != nil {
 			return nil, err
 		}
+	}
+	runs, err := w.client.resolveRuns(ctx, runs)
+	if err != nil {
+		return nil, err
 	}
 	ack := w.newRequestAck(ctx)
 	for _, run := range mergeRuns(runs) {
@@ -180,8 +224,12 @@ func (w *Writer) submitDelete(
 	if err := stream.Validate(); err != nil {
 		return nil, err
 	}
+	resolved, err := w.client.resolveWrittenStreams(ctx, []series.Stream{stream})
+	if err != nil {
+		return nil, err
+	}
 	ack := w.newRequestAck(ctx)
-	ack.write.AddDeletion(w.layouts.getLayout(stream), kind, interval, rand.Uint64())
+	ack.write.AddDeletion(w.layouts.getLayout(resolved[0]), kind, interval, rand.Uint64())
 	return w.submitWrite(ctx, ack)
 }
 

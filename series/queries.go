@@ -41,14 +41,24 @@ type StreamFilter struct {
 	// Contains is a part of the name, in any letter case.
 	Contains string
 	Tags     map[string]string
+	// Comparisons are not supported in subscriptions and in lists of deleted streams.
+	Comparisons []TagComparison
 	// After selects the streams that follow it in the order of CompareStreams.
 	After Stream
 }
 
-// Matches reports whether f selects stream.
+// Matches reports whether f selects stream, or may do so if CheckComparable fails.
 func (f *StreamFilter) Matches(stream Stream) bool {
+	if strings.Contains(f.Prefix, "@") || strings.Contains(f.Contains, "@") { // Nodes store names without their suffixes.
+		stream = stream.WithCanonicalName()
+	}
 	if !strings.HasPrefix(stream.Name, f.Prefix) || CompareStreams(stream, f.After) <= 0 {
 		return false
+	}
+	for _, comparison := range f.Comparisons {
+		if isMatch, err := comparison.evaluate(stream); !isMatch && err == nil {
+			return false
+		}
 	}
 	for key, expected := range f.Tags {
 		if actual, ok := stream.Tags[key]; !ok || actual != expected {
@@ -61,10 +71,10 @@ func (f *StreamFilter) Matches(stream Stream) bool {
 	return f.Contains == "" || strings.Contains(strings.ToLower(stream.Name), strings.ToLower(f.Contains))
 }
 
-// CompareStreams orders by name, and then by ID.
+// CompareStreams orders by Stream.BaseName, and then by ID.
 func CompareStreams(a, b Stream) int {
-	if a.Name != b.Name {
-		return cmp.Compare(a.Name, b.Name)
+	if order := strings.Compare(a.BaseName(), b.BaseName()); order != 0 {
+		return order
 	}
 	return bytes.Compare(a.ID[:], b.ID[:])
 }

@@ -39,6 +39,9 @@ func (w SearchWords) Matches(stream Stream) bool {
 
 // containsWord ignores tag keys: "frequency" would match every stream that has the tag nominal_frequency.
 func containsWord(stream Stream, word string) bool {
+	if strings.Contains(word, "@") { // Nodes store names without their suffixes.
+		stream = stream.WithCanonicalName()
+	}
 	if strings.Contains(strings.ToLower(stream.Name), word) {
 		return true
 	}

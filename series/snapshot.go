@@ -55,7 +55,7 @@ func (s SnapshotSelection) GetInterval() Interval {
 }
 
 func (s SnapshotSelection) hasFilter() bool {
-	return s.Filter.Prefix != "" || s.Filter.Contains != "" || len(s.Filter.Tags) > 0
+	return s.Filter.Prefix != "" || s.Filter.Contains != "" || len(s.Filter.Tags) > 0 || len(s.Filter.Comparisons) > 0
 }
 
 // IsPartial reports whether s can omit a stream or a point.

@@ -22,14 +22,6 @@ const (
 // StreamID is the 128-bit identifier of a stream.
 type StreamID = uuid.UUID
 
-// nameNamespace is the UUIDv5 namespace of stream names. Stored data depends on it.
-var nameNamespace = uuid.MustParse("6f1d5c0e-8a47-4b52-9c3e-70686173726f")
-
-// IDFromName returns the UUIDv5 that identifies the stream called name.
-func IDFromName(name string) StreamID {
-	return uuid.NewSHA1(nameNamespace, []byte(name))
-}
-
 // RangeOf returns the index of the hash range that contains id, in a cluster
 // with rangeCount ranges. Stored data depends on this function.
 func RangeOf(id StreamID, rangeCount int) uint32 {
@@ -42,11 +34,6 @@ type Stream struct {
 	ID   StreamID
 	Name string
 	Tags map[string]string
-}
-
-// Named returns the stream whose ID is derived from name.
-func Named(name string) Stream {
-	return Stream{ID: IDFromName(name), Name: name}
 }
 
 // ListIDs returns the ID of each of streams.
@@ -66,7 +53,7 @@ func (s Stream) Validate() error {
 	if s.Name == "" {
 		return Errorf(CodeInvalid, "stream %s has an empty name", s.ID)
 	}
-	if err := validateText("stream name", s.Name, MaxNameBytes); err != nil {
+	if err := validateText("stream name", s.BaseName(), MaxNameBytes); err != nil {
 		return err
 	}
 	if len(s.Tags) > MaxTagCount {

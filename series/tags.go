@@ -1,6 +1,9 @@
 package series
 
-import "maps"
+import (
+	"cmp"
+	"maps"
+)
 
 // ApplyTagChanges returns tags with the values of changes, of which an empty one
 // removes its tag. It modifies neither argument.
@@ -32,4 +35,30 @@ func (s Stream) UpdateTags(changes map[string]string) (Stream, error) {
 	}
 	s.Tags = tags
 	return s, nil
+}
+
+// TagOutcome is the result of an update of tags for one stream.
+type TagOutcome struct {
+	// Stream has the ID, and the name if that is known.
+	Stream Stream
+	// Failure is nil if the update is durable. Without MayBeStored, the stream has not changed.
+	Failure *Error
+}
+
+// SummarizeTagOutcomes returns the first failure of outcomes, or nil. It has MayBeStored if any of their streams may have changed.
+func SummarizeTagOutcomes(outcomes []TagOutcome) error {
+	var first *Error
+	updatedCount, mayBeStored := 0, false
+	for _, outcome := range outcomes {
+		if outcome.Failure == nil {
+			updatedCount++
+		}
+		first, mayBeStored = cmp.Or(first, outcome.Failure), mayBeStored || outcome.Failure == nil || outcome.Failure.MayBeStored
+	}
+	if first == nil {
+		return nil
+	}
+	summary := first.WithPrefix("updated %d of %d streams", updatedCount, len(outcomes))
+	summary.MayBeStored = mayBeStored
+	return summary
 }

@@ -26,14 +26,14 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	if c.All != (c.Start == "") || c.All != (c.End == "") {
 		return errors.New("pass either both --start and --end, or --all")
 	}
-	streams, err := export.ParseStreams(url.Values{"stream": c.Streams, "id": c.ID})
-	if err != nil {
-		return err
-	}
-	if len(streams) == 0 {
+	if len(c.Streams)+len(c.ID) == 0 {
 		return errors.New("name at least one stream")
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
+		streams, err := export.ParseStreams(ctx, connection, url.Values{"stream": c.Streams, "id": c.ID})
+		if err != nil {
+			return err
+		}
 		interval, err := c.parseInterval(ctx, connection, streams)
 		if err != nil {
 			return err

@@ -23,6 +23,7 @@ type devCommand struct {
 	Ranges           int    `help:"The number of hash ranges, fixed at the first start. The default is 256 for each node."`
 	ObjectStore      string `placeholder:"URL" help:"A file:// or s3:// URL. The default is a directory in the data directory."`
 	OpenBackup       bool   `help:"At the first start, open the result of 'phasordb backup-data' in --object-store."`
+	influxFlags
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -37,9 +38,9 @@ func (c *devCommand) Run(ctx context.Context) error {
 		Cluster: localcluster.Config{
 			Binary: binary, DataDirectory: c.DataDir, ObjectStoreURL: c.ObjectStore, Restart: !c.NoRestart, Secure: c.Secure,
 			NodeCount: c.Nodes, JournalGroupCount: c.JournalGroups, JournalGroupSize: c.JournalGroupSize, RangeCount: c.Ranges,
-			Finalize: true, OpensBackup: c.OpenBackup,
+			Finalize: true, OpensBackup: c.OpenBackup, ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: c.formatArguments()},
 		},
-		Port: c.HTTPPort, Demo: c.Demo, OnReady: c.printBanner,
+		Port: c.HTTPPort, Demo: c.Demo, OnReady: c.printBanner, InfluxOrganizations: c.buildOrganizations(),
 	})
 }
 

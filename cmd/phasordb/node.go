@@ -24,6 +24,7 @@ type nodeCommand struct {
 	BufferLimit       byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts a little above half of it, and writes are refused at the limit."`
 	FlushQuotaPercent int           `default:"50" help:"The use of the journal quota, from 50 to 100 percent, below which it causes no flush."`
 	CacheSize         byteSize      `default:"64MiB" help:"The memory for cached tree nodes."`
+	influxFlags
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
@@ -39,7 +40,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	c.Server.memoryLimitBytes = max(2*int64(c.BufferLimit+c.CacheSize), minNodeMemoryBytes)
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
-		return roles.RunNode(ctx, env, objects, node.Config{
+		return roles.RunNode(ctx, env, objects, c.buildOrganizations(), node.Config{
 			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup, StoreLocationDigest: digestStoreLocation(c.ObjectStore),
 			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent,
 			BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize),

@@ -32,12 +32,34 @@ func (c *tagCommand) Run(ctx context.Context) error {
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		request := export.Request{Client: connection, Parameters: c.buildParameters()}
-		streamCount, err := request.UpdateTags(ctx, changes)
+		outcomes, err := request.UpdateTags(ctx, changes)
 		if err == nil {
-			fmt.Printf("Updated the tags of %d streams.\n", streamCount)
+			err = reportTagOutcomes(outcomes)
+		}
+		if err == nil {
+			fmt.Printf("Updated the tags of %d streams.\n", len(outcomes))
 		}
 		return err
 	})
+}
+
+// reportTagOutcomes prints the outcome of each stream, and fails, unless all have been updated.
+func reportTagOutcomes(outcomes []series.TagOutcome) error {
+	err := series.SummarizeTagOutcomes(outcomes)
+	if err == nil {
+		return nil
+	}
+	for _, outcome := range outcomes {
+		switch {
+		case outcome.Failure == nil:
+			fmt.Printf("%s: updated\n", outcome.Stream.Name)
+		case outcome.Failure.MayBeStored:
+			fmt.Printf("%s: may be updated: %v\n", outcome.Stream.Name, outcome.Failure)
+		default:
+			fmt.Printf("%s: not updated: %v\n", outcome.Stream.Name, outcome.Failure)
+		}
+	}
+	return err
 }
 
 // tagExistingStreams gives tags to those of the imported streams that lack them, because they existed before.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 )
 
 const (
@@ -25,7 +27,9 @@ type Settings struct {
 	Retention time.Duration
 	// StoredUndoPeriod is the encoded result of GetUndoPeriod.
 	StoredUndoPeriod time.Duration
-	Unknown          UnknownFields
+	// FormerNames is empty until the cluster has listed them. Use State.GetFormerNames.
+	FormerNames formernames.Record
+	Unknown     UnknownFields
 }
 
 // SetRetention changes Settings.Retention.

@@ -160,8 +160,9 @@ func (x *ClusterConfig) GetGenerationId() uint64 {
 // Key "settings". An absent key has the zero values.
 type SettingsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`                     // In nanoseconds, or 0 to keep all points.
-	UndoPeriod    int64                  `protobuf:"varint,2,opt,name=undo_period,json=undoPeriod,proto3" json:"undo_period,omitempty"` // In nanoseconds, 0 for the default, or -1 for none. Since format version 2.
+	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`                       // In nanoseconds, or 0 to keep all points.
+	UndoPeriod    int64                  `protobuf:"varint,2,opt,name=undo_period,json=undoPeriod,proto3" json:"undo_period,omitempty"`   // In nanoseconds, 0 for the default, or -1 for none. Since format version 2.
+	FormerNames   []byte                 `protobuf:"bytes,3,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // Format version 5. See docs/internals/formats/checkpoint.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +209,13 @@ func (x *SettingsRecord) GetUndoPeriod() int64 {
 		return x.UndoPeriod
 	}
 	return 0
+}
+
+func (x *SettingsRecord) GetFormerNames() []byte {
+	if x != nil {
+		return x.FormerNames
+	}
+	return nil
 }
 
 // Key "range/INDEX". An absent key is a range that never had an owner.
@@ -905,11 +913,12 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x05 \x01(\x06R\trestoreId\x12#\n" +
-	"\rgeneration_id\x18\x06 \x01(\x06R\fgenerationId\"O\n" +
+	"\rgeneration_id\x18\x06 \x01(\x06R\fgenerationId\"r\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +
-	"undoPeriod\"\xe1\x01\n" +
+	"undoPeriod\x12!\n" +
+	"\fformer_names\x18\x03 \x01(\fR\vformerNames\"\xe1\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

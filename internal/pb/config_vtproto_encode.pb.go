@@ -113,6 +113,13 @@ func (m *SettingsRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerNames) > 0 {
+		i -= len(m.FormerNames)
+		copy(dAtA[i:], m.FormerNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerNames)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.UndoPeriod != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoPeriod))
 		i--
@@ -671,6 +678,10 @@ func (m *SettingsRecord) SizeVT() (n int) {
 	}
 	if m.UndoPeriod != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndoPeriod))
+	}
+	l = len(m.FormerNames)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -90,3 +90,25 @@ func (x *CompletenessReport) ToSeries() series.CompletenessReport {
 	}
 	return report
 }
+
+// NewTagComparisons converts comparisons to their messages.
+func NewTagComparisons(comparisons []series.TagComparison) (messages []*TagComparison) {
+	for _, comparison := range comparisons {
+		messages = append(messages, &TagComparison{Key: comparison.Key, Operator: string(comparison.Operator), Value: comparison.Value})
+	}
+	return messages
+}
+
+// ToFilter converts and validates the fields of the request that a series.StreamFilter has.
+func (x *ListStreamsRequest) ToFilter() (series.StreamFilter, error) {
+	filter := series.StreamFilter{Prefix: x.Prefix, Contains: x.Contains, Tags: x.Tags, After: x.After.ToSeries()}
+	for _, message := range x.Comparisons {
+		filter.Comparisons = append(filter.Comparisons,
+			series.TagComparison{Key: message.Key, Operator: series.ComparisonOperator(message.Operator), Value: message.Value})
+	}
+	if len(filter.Comparisons) > 0 && x.DeletedSince != 0 {
+		return filter, series.Errorf(series.CodeInvalid, "tag %.64q: changes cannot be selected by a comparison, because deleted streams have no tags; "+
+			"list the streams, or use KEY=VALUE", filter.Comparisons[0])
+	}
+	return filter, filter.ValidateComparisons()
+}

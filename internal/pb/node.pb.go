@@ -78,9 +78,12 @@ func (x *WatchRoutesRequest) GetHeartbeatIntervalMs() uint32 {
 type RouteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the header Phasordb-Cluster of later requests, as 16 lowercase hexadecimal digits.
-	ClusterId     uint64         `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	RangeCount    uint32         `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	Owners        []*OwnerRoutes `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`
+	ClusterId  uint64         `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RangeCount uint32         `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Owners     []*OwnerRoutes `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`
+	// From format version 5, in the first update and after a change: the names that keep the IDs
+	// of release 0.4.0. docs/internals/formats/checkpoint.md has the encoding.
+	FormerNames   []byte `protobuf:"bytes,4,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +135,13 @@ func (x *RouteUpdate) GetRangeCount() uint32 {
 func (x *RouteUpdate) GetOwners() []*OwnerRoutes {
 	if x != nil {
 		return x.Owners
+	}
+	return nil
+}
+
+func (x *RouteUpdate) GetFormerNames() []byte {
+	if x != nil {
+		return x.FormerNames
 	}
 	return nil
 }
@@ -214,6 +224,110 @@ func (x *OwnerRoutes) GetLocation() string {
 	return ""
 }
 
+type ListFormerNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFormerNamesRequest) Reset() {
+	*x = ListFormerNamesRequest{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFormerNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFormerNamesRequest) ProtoMessage() {}
+
+func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
+func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListFormerNamesRequest) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type ListFormerNamesResponse struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprints      []uint64               `protobuf:"fixed64,1,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                                      // At most one more than a record can have.
+	Features          uint32                 `protobuf:"varint,2,opt,name=features,proto3" json:"features,omitempty"`                                                      // As in the record.
+	OwnIdFingerprints []uint64               `protobuf:"fixed64,3,rep,packed,name=own_id_fingerprints,json=ownIdFingerprints,proto3" json:"own_id_fingerprints,omitempty"` // At most as many as a record can have.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ListFormerNamesResponse) Reset() {
+	*x = ListFormerNamesResponse{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFormerNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFormerNamesResponse) ProtoMessage() {}
+
+func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
+func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListFormerNamesResponse) GetFingerprints() []uint64 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *ListFormerNamesResponse) GetFeatures() uint32 {
+	if x != nil {
+		return x.Features
+	}
+	return 0
+}
+
+func (x *ListFormerNamesResponse) GetOwnIdFingerprints() []uint64 {
+	if x != nil {
+		return x.OwnIdFingerprints
+	}
+	return nil
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -222,7 +336,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[3]
+	mi := &file_phasordb_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +348,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[3]
+	mi := &file_phasordb_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +361,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 type NodeStatus struct {
@@ -306,7 +420,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[4]
+	mi := &file_phasordb_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +432,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[4]
+	mi := &file_phasordb_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +445,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetJournal() uint64 {
@@ -590,7 +704,7 @@ type PendingConfirmation struct {
 
 func (x *PendingConfirmation) Reset() {
 	*x = PendingConfirmation{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	mi := &file_phasordb_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +716,7 @@ func (x *PendingConfirmation) String() string {
 func (*PendingConfirmation) ProtoMessage() {}
 
 func (x *PendingConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	mi := &file_phasordb_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +729,7 @@ func (x *PendingConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingConfirmation.ProtoReflect.Descriptor instead.
 func (*PendingConfirmation) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingConfirmation) GetAwaitsPeers() bool {
@@ -647,7 +761,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[6]
+	mi := &file_phasordb_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +773,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[6]
+	mi := &file_phasordb_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +786,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 type FlushResponse struct {
@@ -683,7 +797,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[7]
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +809,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[7]
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +822,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 type HandOffRequest struct {
@@ -721,7 +835,7 @@ type HandOffRequest struct {
 
 func (x *HandOffRequest) Reset() {
 	*x = HandOffRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[8]
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +847,7 @@ func (x *HandOffRequest) String() string {
 func (*HandOffRequest) ProtoMessage() {}
 
 func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[8]
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +860,7 @@ func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest.ProtoReflect.Descriptor instead.
 func (*HandOffRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HandOffRequest) GetSource() uint64 {
@@ -771,7 +885,7 @@ type HandOffResponse struct {
 
 func (x *HandOffResponse) Reset() {
 	*x = HandOffResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +897,7 @@ func (x *HandOffResponse) String() string {
 func (*HandOffResponse) ProtoMessage() {}
 
 func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +910,7 @@ func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffResponse.ProtoReflect.Descriptor instead.
 func (*HandOffResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 type ChangeGroupRequest struct {
@@ -809,7 +923,7 @@ type ChangeGroupRequest struct {
 
 func (x *ChangeGroupRequest) Reset() {
 	*x = ChangeGroupRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	mi := &file_phasordb_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +935,7 @@ func (x *ChangeGroupRequest) String() string {
 func (*ChangeGroupRequest) ProtoMessage() {}
 
 func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	mi := &file_phasordb_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +948,7 @@ func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroupRequest.ProtoReflect.Descriptor instead.
 func (*ChangeGroupRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeGroupRequest) GetSource() uint64 {
@@ -859,7 +973,7 @@ type ChangeGroupResponse struct {
 
 func (x *ChangeGroupResponse) Reset() {
 	*x = ChangeGroupResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[11]
+	mi := &file_phasordb_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +985,7 @@ func (x *ChangeGroupResponse) String() string {
 func (*ChangeGroupResponse) ProtoMessage() {}
 
 func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[11]
+	mi := &file_phasordb_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +998,7 @@ func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroupResponse.ProtoReflect.Descriptor instead.
 func (*ChangeGroupResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 type HandOffRequest_Move struct {
@@ -898,7 +1012,7 @@ type HandOffRequest_Move struct {
 
 func (x *HandOffRequest_Move) Reset() {
 	*x = HandOffRequest_Move{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[12]
+	mi := &file_phasordb_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1024,7 @@ func (x *HandOffRequest_Move) String() string {
 func (*HandOffRequest_Move) ProtoMessage() {}
 
 func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[12]
+	mi := &file_phasordb_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1037,7 @@ func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest_Move.ProtoReflect.Descriptor instead.
 func (*HandOffRequest_Move) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8, 0}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *HandOffRequest_Move) GetRange() uint32 {
@@ -954,19 +1068,26 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"k\n" +
 	"\x12WatchRoutesRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\"\x7f\n" +
+	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\"\xa2\x01\n" +
 	"\vRouteUpdate\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\rR\n" +
 	"rangeCount\x120\n" +
-	"\x06owners\x18\x03 \x03(\v2\x18.phasordb.v1.OwnerRoutesR\x06owners\"\x87\x01\n" +
+	"\x06owners\x18\x03 \x03(\v2\x18.phasordb.v1.OwnerRoutesR\x06owners\x12!\n" +
+	"\fformer_names\x18\x04 \x01(\fR\vformerNames\"\x87\x01\n" +
 	"\vOwnerRoutes\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
-	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\"0\n" +
+	"\x16ListFormerNamesRequest\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\x89\x01\n" +
+	"\x17ListFormerNamesResponse\x12\"\n" +
+	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
+	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x12.\n" +
+	"\x13own_id_fingerprints\x18\x03 \x03(\x06R\x11ownIdFingerprints\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xef\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
@@ -1029,12 +1150,13 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\"\x15\n" +
 	"\x13ChangeGroupResponse2\\\n" +
 	"\x0eRoutingService\x12J\n" +
-	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\xb2\x02\n" +
+	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\x90\x03\n" +
 	"\vNodeService\x12K\n" +
 	"\rGetNodeStatus\x12!.phasordb.v1.GetNodeStatusRequest\x1a\x17.phasordb.v1.NodeStatus\x12>\n" +
 	"\x05Flush\x12\x19.phasordb.v1.FlushRequest\x1a\x1a.phasordb.v1.FlushResponse\x12D\n" +
 	"\aHandOff\x12\x1b.phasordb.v1.HandOffRequest\x1a\x1c.phasordb.v1.HandOffResponse\x12P\n" +
-	"\vChangeGroup\x12\x1f.phasordb.v1.ChangeGroupRequest\x1a .phasordb.v1.ChangeGroupResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\vChangeGroup\x12\x1f.phasordb.v1.ChangeGroupRequest\x1a .phasordb.v1.ChangeGroupResponse\x12\\\n" +
+	"\x0fListFormerNames\x12#.phasordb.v1.ListFormerNamesRequest\x1a$.phasordb.v1.ListFormerNamesResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_node_proto_rawDescOnce sync.Once
@@ -1048,40 +1170,44 @@ func file_phasordb_v1_node_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_node_proto_rawDescData
 }
 
-var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_phasordb_v1_node_proto_goTypes = []any{
-	(*WatchRoutesRequest)(nil),   // 0: phasordb.v1.WatchRoutesRequest
-	(*RouteUpdate)(nil),          // 1: phasordb.v1.RouteUpdate
-	(*OwnerRoutes)(nil),          // 2: phasordb.v1.OwnerRoutes
-	(*GetNodeStatusRequest)(nil), // 3: phasordb.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),           // 4: phasordb.v1.NodeStatus
-	(*PendingConfirmation)(nil),  // 5: phasordb.v1.PendingConfirmation
-	(*FlushRequest)(nil),         // 6: phasordb.v1.FlushRequest
-	(*FlushResponse)(nil),        // 7: phasordb.v1.FlushResponse
-	(*HandOffRequest)(nil),       // 8: phasordb.v1.HandOffRequest
-	(*HandOffResponse)(nil),      // 9: phasordb.v1.HandOffResponse
-	(*ChangeGroupRequest)(nil),   // 10: phasordb.v1.ChangeGroupRequest
-	(*ChangeGroupResponse)(nil),  // 11: phasordb.v1.ChangeGroupResponse
-	(*HandOffRequest_Move)(nil),  // 12: phasordb.v1.HandOffRequest.Move
-	(*ProgramVersion)(nil),       // 13: phasordb.v1.ProgramVersion
+	(*WatchRoutesRequest)(nil),      // 0: phasordb.v1.WatchRoutesRequest
+	(*RouteUpdate)(nil),             // 1: phasordb.v1.RouteUpdate
+	(*OwnerRoutes)(nil),             // 2: phasordb.v1.OwnerRoutes
+	(*ListFormerNamesRequest)(nil),  // 3: phasordb.v1.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 4: phasordb.v1.ListFormerNamesResponse
+	(*GetNodeStatusRequest)(nil),    // 5: phasordb.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 6: phasordb.v1.NodeStatus
+	(*PendingConfirmation)(nil),     // 7: phasordb.v1.PendingConfirmation
+	(*FlushRequest)(nil),            // 8: phasordb.v1.FlushRequest
+	(*FlushResponse)(nil),           // 9: phasordb.v1.FlushResponse
+	(*HandOffRequest)(nil),          // 10: phasordb.v1.HandOffRequest
+	(*HandOffResponse)(nil),         // 11: phasordb.v1.HandOffResponse
+	(*ChangeGroupRequest)(nil),      // 12: phasordb.v1.ChangeGroupRequest
+	(*ChangeGroupResponse)(nil),     // 13: phasordb.v1.ChangeGroupResponse
+	(*HandOffRequest_Move)(nil),     // 14: phasordb.v1.HandOffRequest.Move
+	(*ProgramVersion)(nil),          // 15: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
 	2,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	13, // 1: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
-	5,  // 2: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
-	12, // 3: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	15, // 1: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
+	7,  // 2: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
+	14, // 3: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
 	0,  // 4: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	3,  // 5: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	6,  // 6: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	8,  // 7: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	10, // 8: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	1,  // 9: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	4,  // 10: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	7,  // 11: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	9,  // 12: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	11, // 13: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
+	5,  // 5: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	8,  // 6: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	10, // 7: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	12, // 8: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	3,  // 9: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
+	1,  // 10: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	6,  // 11: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	9,  // 12: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	11, // 13: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	13, // 14: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	4,  // 15: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1093,14 +1219,14 @@ func file_phasordb_v1_node_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
-	file_phasordb_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
+	file_phasordb_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_node_proto_rawDesc), len(file_phasordb_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -936,9 +936,10 @@ type ListStreamsRequest struct {
 	// If not 0, the ID of a snapshot. The streams that were deleted after it are listed instead of the existing ones.
 	// They have no tags, and match any. Releases up to 8e01133 ignore it.
 	DeletedSince uint64 `protobuf:"fixed64,8,opt,name=deleted_since,json=deletedSince,proto3" json:"deleted_since,omitempty"`
-	// Omits the streams whose IDs are derived from their names. Releases up to 8e01133 ignore it.
-	OnlyOwnIds    bool   `protobuf:"varint,9,opt,name=only_own_ids,json=onlyOwnIds,proto3" json:"only_own_ids,omitempty"`
-	Snapshot      uint64 `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
+	// Omits the streams whose IDs are the UUIDv5 of their names. With it, a client of release 0.4.0 finds keyed streams by name.
+	OnlyOwnIds    bool             `protobuf:"varint,9,opt,name=only_own_ids,json=onlyOwnIds,proto3" json:"only_own_ids,omitempty"`
+	Comparisons   []*TagComparison `protobuf:"bytes,10,rep,name=comparisons,proto3" json:"comparisons,omitempty"` // Not with `deleted_since`.
+	Snapshot      uint64           `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`     // The ID of the snapshot to read, or 0 for the live streams.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1037,13 @@ func (x *ListStreamsRequest) GetOnlyOwnIds() bool {
 	return false
 }
 
+func (x *ListStreamsRequest) GetComparisons() []*TagComparison {
+	if x != nil {
+		return x.Comparisons
+	}
+	return nil
+}
+
 func (x *ListStreamsRequest) GetSnapshot() uint64 {
 	if x != nil {
 		return x.Snapshot
@@ -1044,12 +1052,13 @@ func (x *ListStreamsRequest) GetSnapshot() uint64 {
 }
 
 type ListStreamsResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Streams        []*Stream              `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"` // The first `limit` matches, in the order of (name, ID).
-	MatchCount     uint64                 `protobuf:"varint,2,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
-	SupportsSearch bool                   `protobuf:"varint,3,opt,name=supports_search,json=supportsSearch,proto3" json:"supports_search,omitempty"` // A node of the first release ignores `search`.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Streams             []*Stream              `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"` // The first `limit` matches, in the order of (name, ID).
+	MatchCount          uint64                 `protobuf:"varint,2,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
+	SupportsSearch      bool                   `protobuf:"varint,3,opt,name=supports_search,json=supportsSearch,proto3" json:"supports_search,omitempty"`                // A node of the first release ignores `search`.
+	SupportsComparisons bool                   `protobuf:"varint,4,opt,name=supports_comparisons,json=supportsComparisons,proto3" json:"supports_comparisons,omitempty"` // Releases up to 0.4.0 ignore `comparisons`.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListStreamsResponse) Reset() {
@@ -1103,6 +1112,73 @@ func (x *ListStreamsResponse) GetSupportsSearch() bool {
 	return false
 }
 
+func (x *ListStreamsResponse) GetSupportsComparisons() bool {
+	if x != nil {
+		return x.SupportsComparisons
+	}
+	return false
+}
+
+type TagComparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Operator      string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"` // "<", "<=", ">", ">=" or "!=".
+	Value         string                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TagComparison) Reset() {
+	*x = TagComparison{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TagComparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TagComparison) ProtoMessage() {}
+
+func (x *TagComparison) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TagComparison.ProtoReflect.Descriptor instead.
+func (*TagComparison) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TagComparison) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TagComparison) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *TagComparison) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 type MeasureSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      uint64                 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -1113,7 +1189,7 @@ type MeasureSnapshotRequest struct {
 
 func (x *MeasureSnapshotRequest) Reset() {
 	*x = MeasureSnapshotRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1201,7 @@ func (x *MeasureSnapshotRequest) String() string {
 func (*MeasureSnapshotRequest) ProtoMessage() {}
 
 func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1214,7 @@ func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*MeasureSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MeasureSnapshotRequest) GetSnapshot() uint64 {
@@ -1165,7 +1241,7 @@ type QueryRequest_Target struct {
 
 func (x *QueryRequest_Target) Reset() {
 	*x = QueryRequest_Target{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1253,7 @@ func (x *QueryRequest_Target) String() string {
 func (*QueryRequest_Target) ProtoMessage() {}
 
 func (x *QueryRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1295,7 @@ type QueryRequest_Raw struct {
 
 func (x *QueryRequest_Raw) Reset() {
 	*x = QueryRequest_Raw{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1307,7 @@ func (x *QueryRequest_Raw) String() string {
 func (*QueryRequest_Raw) ProtoMessage() {}
 
 func (x *QueryRequest_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1350,7 @@ type QueryRequest_Windows struct {
 
 func (x *QueryRequest_Windows) Reset() {
 	*x = QueryRequest_Windows{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1362,7 @@ func (x *QueryRequest_Windows) String() string {
 func (*QueryRequest_Windows) ProtoMessage() {}
 
 func (x *QueryRequest_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1405,7 @@ type QueryRequest_Nearest struct {
 
 func (x *QueryRequest_Nearest) Reset() {
 	*x = QueryRequest_Nearest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1417,7 @@ func (x *QueryRequest_Nearest) String() string {
 func (*QueryRequest_Nearest) ProtoMessage() {}
 
 func (x *QueryRequest_Nearest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1471,7 @@ type QueryRequest_Excursions struct {
 
 func (x *QueryRequest_Excursions) Reset() {
 	*x = QueryRequest_Excursions{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1483,7 @@ func (x *QueryRequest_Excursions) String() string {
 func (*QueryRequest_Excursions) ProtoMessage() {}
 
 func (x *QueryRequest_Excursions) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1537,7 @@ type QueryRequest_Completeness struct {
 
 func (x *QueryRequest_Completeness) Reset() {
 	*x = QueryRequest_Completeness{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1549,7 @@ func (x *QueryRequest_Completeness) String() string {
 func (*QueryRequest_Completeness) ProtoMessage() {}
 
 func (x *QueryRequest_Completeness) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1588,7 @@ type QueryRequest_Describe struct {
 
 func (x *QueryRequest_Describe) Reset() {
 	*x = QueryRequest_Describe{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1600,7 @@ func (x *QueryRequest_Describe) String() string {
 func (*QueryRequest_Describe) ProtoMessage() {}
 
 func (x *QueryRequest_Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1633,7 @@ type QueryRequest_Changes struct {
 
 func (x *QueryRequest_Changes) Reset() {
 	*x = QueryRequest_Changes{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1645,7 @@ func (x *QueryRequest_Changes) String() string {
 func (*QueryRequest_Changes) ProtoMessage() {}
 
 func (x *QueryRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1678,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[20]
+	mi := &file_phasordb_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1690,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[20]
+	mi := &file_phasordb_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1831,7 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x04R\amissing\"\x94\x03\n" +
+	"\amissing\x18\x02 \x01(\x04R\amissing\"\xd2\x03\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1766,16 +1842,23 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x06search\x18\a \x01(\tR\x06search\x12#\n" +
 	"\rdeleted_since\x18\b \x01(\x06R\fdeletedSince\x12 \n" +
 	"\fonly_own_ids\x18\t \x01(\bR\n" +
-	"onlyOwnIds\x12\x1a\n" +
+	"onlyOwnIds\x12<\n" +
+	"\vcomparisons\x18\n" +
+	" \x03(\v2\x1a.phasordb.v1.TagComparisonR\vcomparisons\x12\x1a\n" +
 	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\x01\n" +
 	"\x13ListStreamsResponse\x12-\n" +
 	"\astreams\x18\x01 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
 	"\vmatch_count\x18\x02 \x01(\x04R\n" +
 	"matchCount\x12'\n" +
-	"\x0fsupports_search\x18\x03 \x01(\bR\x0esupportsSearch\"R\n" +
+	"\x0fsupports_search\x18\x03 \x01(\bR\x0esupportsSearch\x121\n" +
+	"\x14supports_comparisons\x18\x04 \x01(\bR\x13supportsComparisons\"S\n" +
+	"\rTagComparison\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"R\n" +
 	"\x16MeasureSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06rangesJ\x04\b\x03\x10\x042\xcb\x02\n" +
@@ -1798,7 +1881,7 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(QueryRequest_Describe_Subject)(0),  // 1: phasordb.v1.QueryRequest.Describe.Subject
@@ -1813,64 +1896,66 @@ var file_phasordb_v1_query_proto_goTypes = []any{
 	(*CompletenessReport)(nil),          // 10: phasordb.v1.CompletenessReport
 	(*ListStreamsRequest)(nil),          // 11: phasordb.v1.ListStreamsRequest
 	(*ListStreamsResponse)(nil),         // 12: phasordb.v1.ListStreamsResponse
-	(*MeasureSnapshotRequest)(nil),      // 13: phasordb.v1.MeasureSnapshotRequest
-	(*QueryRequest_Target)(nil),         // 14: phasordb.v1.QueryRequest.Target
-	(*QueryRequest_Raw)(nil),            // 15: phasordb.v1.QueryRequest.Raw
-	(*QueryRequest_Windows)(nil),        // 16: phasordb.v1.QueryRequest.Windows
-	(*QueryRequest_Nearest)(nil),        // 17: phasordb.v1.QueryRequest.Nearest
-	(*QueryRequest_Excursions)(nil),     // 18: phasordb.v1.QueryRequest.Excursions
-	(*QueryRequest_Completeness)(nil),   // 19: phasordb.v1.QueryRequest.Completeness
-	(*QueryRequest_Describe)(nil),       // 20: phasordb.v1.QueryRequest.Describe
-	(*QueryRequest_Changes)(nil),        // 21: phasordb.v1.QueryRequest.Changes
-	(*CompletenessReport_Gap)(nil),      // 22: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 23: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 24: phasordb.v1.Interval
-	(*Stream)(nil),                      // 25: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 26: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 27: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 28: phasordb.v1.ListDeletionsResponse
+	(*TagComparison)(nil),               // 13: phasordb.v1.TagComparison
+	(*MeasureSnapshotRequest)(nil),      // 14: phasordb.v1.MeasureSnapshotRequest
+	(*QueryRequest_Target)(nil),         // 15: phasordb.v1.QueryRequest.Target
+	(*QueryRequest_Raw)(nil),            // 16: phasordb.v1.QueryRequest.Raw
+	(*QueryRequest_Windows)(nil),        // 17: phasordb.v1.QueryRequest.Windows
+	(*QueryRequest_Nearest)(nil),        // 18: phasordb.v1.QueryRequest.Nearest
+	(*QueryRequest_Excursions)(nil),     // 19: phasordb.v1.QueryRequest.Excursions
+	(*QueryRequest_Completeness)(nil),   // 20: phasordb.v1.QueryRequest.Completeness
+	(*QueryRequest_Describe)(nil),       // 21: phasordb.v1.QueryRequest.Describe
+	(*QueryRequest_Changes)(nil),        // 22: phasordb.v1.QueryRequest.Changes
+	(*CompletenessReport_Gap)(nil),      // 23: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 24: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 25: phasordb.v1.Interval
+	(*Stream)(nil),                      // 26: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 27: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 28: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 29: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
-	14, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	15, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
-	16, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
-	17, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
-	18, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
-	19, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
-	20, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
-	21, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
+	15, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	16, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
+	17, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
+	18, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
+	19, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
+	20, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
+	21, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
+	22, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
 	4,  // 8: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	24, // 9: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	25, // 9: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
 	7,  // 10: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
 	8,  // 11: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
 	9,  // 12: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
 	10, // 13: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	25, // 14: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	26, // 14: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
 	6,  // 15: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
 	5,  // 16: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
-	24, // 17: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
-	24, // 18: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
-	22, // 19: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	23, // 20: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	25, // 21: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	25, // 22: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	24, // 23: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	0,  // 24: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	1,  // 25: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
-	24, // 26: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	2,  // 27: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	11, // 28: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	13, // 29: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	26, // 30: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	3,  // 31: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	12, // 32: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	27, // 33: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	28, // 34: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	31, // [31:35] is the sub-list for method output_type
-	27, // [27:31] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 17: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	25, // 18: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
+	23, // 19: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	24, // 20: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	26, // 21: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	13, // 22: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
+	26, // 23: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	25, // 24: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	0,  // 25: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	1,  // 26: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
+	25, // 27: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	2,  // 28: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	11, // 29: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	14, // 30: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	27, // 31: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	3,  // 32: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	12, // 33: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	28, // 34: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	29, // 35: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -1897,7 +1982,7 @@ func file_phasordb_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

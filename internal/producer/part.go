@@ -17,7 +17,6 @@ type payload struct {
 	interval       *pb.Interval
 	deletionID     uint64
 	requestIndex   uint32 // Among the point blocks of a Write with an Attempt.
-	onlyAddsTags   bool
 	run            series.RunID
 	block          []byte
 	shard          *shard // The columns of block.

@@ -141,7 +141,6 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation.Number, mutation.Resend, mutation.Request = r.entries[end-1].number, entry.resend, entry.request
 		mutation.Interval = entry.payload.interval
 		mutation.DeletionId = entry.payload.deletionID
-		mutation.OnlyAddsTags = entry.payload.onlyAddsTags
 		if mutation.Kind == pb.Mutation_KIND_RUN_POINTS {
 			mutation.Run = entry.payload.run[:]
 		}

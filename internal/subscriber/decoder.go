@@ -39,7 +39,7 @@ func (t *layoutTable) bindMutations(address string, changes *pb.WriteRequest) (_
 func (t *layoutTable) addLayout(layout *pb.Layout) {
 	streams := make([]series.Stream, len(layout.Columns))
 	for index, column := range layout.Columns {
-		streams[index] = column.Stream.ToSeries()
+		streams[index] = column.Stream.ToSeries().WithCanonicalName()
 		t.sizeBytes += columnBytes + nameCopies*len(streams[index].Name)
 	}
 	t.streams[layout.Id] = streams

@@ -69,7 +69,7 @@ func runWithRepeatedDeletion(t *testing.T, prepare func(*Cluster), interrupt fun
 			writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) {
 				write.AddDescription(writer.layout)
 				for range evictingWriteCount {
-					write.AddTagUpdate(writer.layout, false)
+					write.AddTagUpdate(writer.layout)
 				}
 			}))
 			return nil
@@ -165,10 +165,10 @@ func resumeAfterLossOfTag(ctx context.Context, c *Cluster, endpoint *network.End
 	writer := startSoleWriter(ctx, c, endpoint, makeLayout(initialBay))
 	if initialBay != "1" {
 		writer.waitForWrite(ctx, writer.submitWrite(writer.addPoints))
-		writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) { write.AddTagUpdate(makeLayout("1"), false) }))
+		writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) { write.AddTagUpdate(makeLayout("1")) }))
 	}
 	writer.waitForWrite(ctx, writer.submitWrite(writer.addPoints))
-	writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) { write.AddTagUpdate(makeLayout("2"), false) }))
+	writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) { write.AddTagUpdate(makeLayout("2")) }))
 	runAsOperator(ctx, c, endpoint, interrupt)
 	resumed, err := subscriber.Start(ctx, config)
 	if err != nil {

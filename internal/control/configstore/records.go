@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 )
 
 const (
@@ -85,7 +86,7 @@ func encodeReplica(r *cluster.Replica) string {
 }
 
 func encodeSettings(s *cluster.Settings) string {
-	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod)}) + s.Unknown
+	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod), FormerNames: []byte(s.FormerNames)}) + s.Unknown
 }
 
 // decodeState decodes a listing of statePrefix.
@@ -215,7 +216,7 @@ func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
 		return err
 	}
 	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention),
-		StoredUndoPeriod: time.Duration(record.UndoPeriod), Unknown: record.GetUnknownFields()}
+		StoredUndoPeriod: time.Duration(record.UndoPeriod), FormerNames: formernames.Record(record.FormerNames), Unknown: record.GetUnknownFields()}
 	return nil
 }
 

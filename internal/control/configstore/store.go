@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -67,8 +68,10 @@ func (s *Store) Close() {
 func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
 	state := cluster.NewState(s.scheduler.Random().Uint64(), rangeCount)
 	creation := etcd.Transaction{
-		If:   []etcd.Comparison{{Kind: etcd.ModRevisionEquals, Key: clusterKey, Revision: 0}},
-		Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(state))},
+		If: []etcd.Comparison{{Kind: etcd.ModRevisionEquals, Key: clusterKey, Revision: 0}},
+		Then: []etcd.Operation{
+			makePut(clusterKey, encodeClusterConfig(state)), makePut(settingsKey, encodeSettings(&cluster.Settings{FormerNames: formernames.None})),
+		},
 	}
 	return s.pool.retry(ctx, "create the cluster", requestHedgeDelay, func(ctx context.Context, member etcd.Member) error {
 		// Under a NOSPACE alarm, etcd refuses a transaction with a put in either branch.

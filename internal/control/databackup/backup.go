@@ -155,7 +155,7 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 	r.next = cluster.NewState(r.previous.ClusterID, len(state.Ranges))
 	r.next.Generation, r.next.GenerationID, r.next.Revision = state.Generation, state.GenerationID, source.Revision
 	r.next.FormatVersion, r.next.Writers = state.FormatVersion, r.sourceWriters
-	r.next.Settings.StoredUndoPeriod = state.Settings.StoredUndoPeriod
+	r.next.Settings.StoredUndoPeriod, r.next.Settings.FormerNames = state.Settings.StoredUndoPeriod, state.Settings.FormerNames
 	copyError := r.copySnapshots(ctx, state, source)
 	if copyError == nil {
 		copyError = r.addOmittedCatalogs(ctx)

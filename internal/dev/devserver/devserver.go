@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/gateway/httpapi"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/access"
@@ -23,7 +24,9 @@ const startTimeout = 10 * time.Minute // A start replays every journal.
 
 // Options configures Run.
 type Options struct {
-	Cluster localcluster.Config
+	// InfluxOrganizations applies to the URL of the cluster. Its nodes need the same flags.
+	InfluxOrganizations httpapi.InfluxOrganizations
+	Cluster             localcluster.Config
 	// Port is that of the URL. 0 selects a free one.
 	Port int
 	// Demo makes a simulated fleet write continuously.
@@ -74,7 +77,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return addresses
 	}))
 	go auditLog.Run(runContext)
-	front := policy.Guard(newFront(c, policy.Identity.NewAnonymousConfig()), auditLog.RecordRefusal)
+	front := policy.Guard(newFront(c, policy.Identity.NewAnonymousConfig(), options.InfluxOrganizations), auditLog.RecordRefusal)
 	running.Go(func() error { return transport.Serve(runContext, policy.WrapListener(listener), front) })
 	if options.Demo {
 		running.Go(func() error { return writeDemoFleet(runContext, c) })

@@ -24,10 +24,10 @@ const probeTimeout = 10 * time.Second
 // newFront returns the handler of the cluster's URL. It serves the HTTP API
 // itself, so that no request fails with a node, and forwards every other path to a node.
 // proxyTLS is nil for a cluster without TLS. Nodes check the caller's own token.
-func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
+func newFront(c *client.Client, proxyTLS *tls.Config, organizations httpapi.InfluxOrganizations) http.Handler {
 	dialer := transport.NewDialer(proxyTLS, "")
 	mux := http.NewServeMux()
-	httpapi.Register(mux, c)
+	httpapi.Register(mux, c, organizations)
 	web.Register(mux)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {

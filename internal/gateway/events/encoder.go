@@ -163,7 +163,7 @@ func (e *Encoder) formatIdentity(stream series.Stream) string {
 		name = cmp.Or(e.names[stream.ID], stream.ID.String())
 	}
 	text, _ := jsontext.AppendQuote([]byte(`{"name":`), name) // Invalid UTF-8 is replaced.
-	if stream.ID != series.IDFromName(name) {
+	if (series.Stream{ID: stream.ID, Name: name}).HasOwnID() {
 		return string(text) + `,"id":"` + stream.ID.String() + `",`
 	}
 	return string(text) + ","

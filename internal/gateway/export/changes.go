@@ -3,7 +3,6 @@ package export
 import (
 	"context"
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -67,11 +66,8 @@ func (r *Request) selectStreamsSince(ctx context.Context, since string) ([]serie
 	query := *r
 	query.IsCommand = false // A stream that does not exist may have been deleted.
 	streams, err := query.selectStreams(ctx, false)
-	if err != nil {
-		return nil, err
-	}
-	if !r.hasFilter() {
-		return r.addFormerStreams(ctx, streams, since)
+	if err != nil || !r.hasFilter() {
+		return streams, err
 	}
 	deleted, err := r.findDeletedStreams(ctx, since)
 	if err != nil {
@@ -83,26 +79,6 @@ func (r *Request) selectStreamsSince(ctx context.Context, since string) ([]serie
 	earlier, err := query.selectStreams(ctx, false)
 	streams = series.SortStreams(slices.Concat(streams, earlier, deleted), 0)
 	return slices.CompactFunc(streams, func(a, b series.Stream) bool { return series.CompareStreams(a, b) == 0 }), err
-}
-
-// addFormerStreams adds the streams with other IDs that had the listed names in the snapshot since.
-func (r *Request) addFormerStreams(ctx context.Context, streams []series.Stream, since string) ([]series.Stream, error) {
-	earlier, err := ParseStreams(url.Values{"stream": r.Parameters["stream"]})
-	if err != nil || len(earlier) == 0 {
-		return streams, err
-	}
-	query := *r
-	if query.Client, err = r.Client.OpenSnapshot(ctx, since); err != nil {
-		return nil, err
-	}
-	if err := query.resolveIDs(ctx, earlier); err != nil {
-		return nil, err
-	}
-	isListed := map[series.StreamID]bool{}
-	for _, stream := range streams {
-		isListed[stream.ID] = true
-	}
-	return append(streams, slices.DeleteFunc(earlier, func(stream series.Stream) bool { return isListed[stream.ID] })...), nil
 }
 
 func (r *Request) findDeletedStreams(ctx context.Context, since string) ([]series.Stream, error) {

@@ -14,18 +14,18 @@ import (
 
 // ListDeletions returns the deletions that parameters select.
 func ListDeletions(ctx context.Context, c *client.Client, parameters url.Values) ([]series.Deletion, error) {
-	filter, err := parseDeletionFilter(parameters)
+	filter, err := parseDeletionFilter(ctx, c, parameters)
 	if err != nil {
 		return nil, err
 	}
 	return c.ListDeletions(ctx, filter)
 }
 
-func parseDeletionFilter(parameters url.Values) (filter series.DeletionFilter, _ error) {
+func parseDeletionFilter(ctx context.Context, c *client.Client, parameters url.Values) (filter series.DeletionFilter, _ error) {
 	if err := CheckParameters(parameters, []string{"deletion", "stream", "id", "prefix", "since"}); err != nil {
 		return filter, err
 	}
-	streams, err := ParseStreams(parameters)
+	streams, err := ParseStreams(ctx, c, parameters)
 	if err != nil {
 		return filter, err
 	}
@@ -51,7 +51,7 @@ func UndoDeletions(ctx context.Context, c *client.Client, parameters url.Values)
 	if len(parameters) == 0 {
 		return nil, invalidf("no deletion is selected: name deletions, streams, a prefix or a time")
 	}
-	filter, err := parseDeletionFilter(parameters)
+	filter, err := parseDeletionFilter(ctx, c, parameters)
 	if err != nil {
 		return nil, err
 	}

@@ -17,13 +17,16 @@ func (r *Request) selectSearched(ctx context.Context) (quantities []*quantity.Qu
 	}
 	indexByOtherPart := map[string]int{}
 	for index, stream := range streams {
-		if otherName := quantity.FindOtherPart(stream.Name); otherName != "" && r.hasFilter() {
+		if otherName := quantity.FindOtherPart(stream.BaseName()); otherName != "" && r.hasFilter() {
+			if otherIndex, exists := indexByOtherPart[otherName]; exists {
+				return nil, invalidf("both %q and %q can form a phasor with %q; narrow the selection", streams[otherIndex].Name, stream.Name, otherName)
+			}
 			indexByOtherPart[otherName] = index
 		}
 	}
 	for index, stream := range streams {
 		var searched *quantity.Quantity
-		switch otherIndex, isPart := indexByOtherPart[stream.Name]; {
+		switch otherIndex, isPart := indexByOtherPart[stream.BaseName()]; {
 		case !isPart:
 			searched, err = quantity.CalibrateStream(ctx, r.Client, stream)
 		case index < otherIndex:
@@ -43,7 +46,7 @@ func (r *Request) selectSearched(ctx context.Context) (quantities []*quantity.Qu
 func (r *Request) selectSearchedStreams(ctx context.Context) ([]series.Stream, error) {
 	mustExist := r.IsCommand || r.hasAnyParameter("quantity", "rate", "relative_to", "exclude_status")
 	if !r.hasFilter() {
-		streams, err := r.parseListedStreams()
+		streams, err := r.parseListedStreams(ctx)
 		if err != nil {
 			return nil, err
 		}

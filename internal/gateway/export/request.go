@@ -36,8 +36,6 @@ type Request struct {
 	ExpectLateWarnings func()
 
 	warnings []series.Warning
-	// hasListedAngle says that stream or id selects an angle.
-	hasListedAngle bool
 }
 
 // Kind is a type of query.

@@ -4,11 +4,10 @@ import (
 	"context"
 	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/google/uuid"
 
-	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -17,43 +16,31 @@ const maxSelectedStreams = 100_000
 
 // ParseStreams returns the distinct streams that the parameters "stream" and
 // "id" list. A stream that is listed by ID has that ID as its name.
-func ParseStreams(parameters url.Values) ([]series.Stream, error) {
-	var streams []series.Stream
-	seen := map[series.StreamID]bool{}
-	for _, parameter := range []string{"stream", "id"} {
-		for _, text := range parameters[parameter] {
-			stream := series.Named(text)
-			if parameter == "id" {
-				var err error
-				if stream.ID, err = uuid.Parse(text); err != nil {
-					return nil, invalidf("id=%.64q is not a UUID", text)
-				}
-			}
-			if text == "" {
-				return nil, invalidf("parameter stream is empty")
-			}
-			if err := stream.Validate(); err != nil {
-				return nil, err
-			}
-			if !seen[stream.ID] {
-				streams, seen[stream.ID] = append(streams, stream), true
-			}
+func ParseStreams(ctx context.Context, c *client.Client, parameters url.Values) ([]series.Stream, error) {
+	if slices.Contains(parameters["stream"], "") {
+		return nil, invalidf("parameter stream is empty")
+	}
+	streams, err := c.ResolveNames(ctx, parameters["stream"])
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range parameters["id"] {
+		id, err := uuid.Parse(text)
+		if err != nil {
+			return nil, invalidf("id=%.64q is not a UUID", text)
+		}
+		streams = append(streams, series.Stream{ID: id, Name: text})
+	}
+	distinct, seen := streams[:0], map[series.StreamID]bool{}
+	for _, stream := range streams {
+		if err := stream.Validate(); err != nil {
+			return nil, err
+		}
+		if !seen[stream.ID] {
+			distinct, seen[stream.ID] = append(distinct, stream), true
 		}
 	}
-	return streams, nil
-}
-
-// ParseTags parses texts of the form KEY=VALUE.
-func ParseTags(pairs []string) (map[string]string, error) {
-	tags := map[string]string{}
-	for _, pair := range pairs {
-		key, value, hasValue := strings.Cut(pair, "=")
-		if _, isRepeated := tags[key]; !hasValue || isRepeated {
-			return nil, invalidf("tag %.64q: expected KEY=VALUE, with each key once", pair)
-		}
-		tags[key] = value
-	}
-	return tags, nil
+	return distinct, nil
 }
 
 func (r *Request) hasFilter() bool {
@@ -64,8 +51,9 @@ func (r *Request) parseFilter() (series.StreamFilter, error) {
 	if r.Parameters.Has("stream") || r.Parameters.Has("id") {
 		return series.StreamFilter{}, invalidf("stream and id cannot be combined with prefix, contains, tag or search")
 	}
-	tags, err := ParseTags(r.Parameters["tag"])
-	return series.StreamFilter{Prefix: r.Parameters.Get("prefix"), Contains: r.Parameters.Get("contains"), Tags: tags}, err
+	filter, err := parseTagFilter(r.Parameters["tag"])
+	filter.Prefix, filter.Contains = r.Parameters.Get("prefix"), r.Parameters.Get("contains")
+	return filter, err
 }
 
 // selectStreams returns the listed streams in their order, or the streams that
@@ -80,14 +68,11 @@ func (r *Request) selectStreams(ctx context.Context, mustExist bool) ([]series.S
 		}
 		return r.findStreams(ctx, mustExist, filter)
 	}
-	streams, err := r.parseListedStreams()
-	if err != nil {
-		return nil, err
+	streams, err := r.parseListedStreams(ctx)
+	if err != nil || !mustExist {
+		return streams, err
 	}
-	if mustExist {
-		return streams, r.loadMetadata(ctx, streams, true)
-	}
-	return streams, r.resolveIDs(ctx, streams)
+	return streams, r.loadMetadata(ctx, streams, true)
 }
 
 // describeListedStreams fails for an unknown stream, or omits it with unknown=omit.
@@ -97,11 +82,11 @@ func (r *Request) describeListedStreams(ctx context.Context) (streams []series.S
 	} else if value := r.Parameters.Get("unknown"); value != "omit" {
 		return nil, invalidf("unknown=%q: expected omit", value)
 	}
-	listed, err := r.parseListedStreams()
+	listed, err := r.parseListedStreams(ctx)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := r.resolveNames(ctx, listed)
+	stored, err := r.Client.Describe(ctx, series.ListIDs(listed))
 	for _, stream := range stored {
 		if stream != nil {
 			streams = append(streams, *stream)
@@ -110,71 +95,8 @@ func (r *Request) describeListedStreams(ctx context.Context) (streams []series.S
 	return streams, err
 }
 
-// resolveIDs is resolveNames for a request that needs no metadata. If that is damaged,
-// a point at the ID of each of streams proves that no name belongs to another ID.
-func (r *Request) resolveIDs(ctx context.Context, streams []series.Stream) error {
-	_, err := r.resolveNames(ctx, streams)
-	if !series.HasCode(err, series.CodeDataLoss) {
-		return err
-	}
-	named := slices.DeleteFunc(slices.Clone(streams), isListedByID)
-	points, queryError := r.Client.Latest(ctx, series.ListIDs(named))
-	if slices.Contains(points, nil) {
-		return err
-	}
-	return queryError
-}
-
-func isListedByID(stream series.Stream) bool { return stream.ID != series.IDFromName(stream.Name) }
-
-// resolveNames gives each of streams that is listed by its name, but was written with an ID of its own, that ID.
-// It returns their stored metadata, which is nil for an unknown stream.
-func (r *Request) resolveNames(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
-	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
-	if err != nil {
-		return nil, err
-	}
-	isUnresolved := func(index int) bool {
-		return stored[index] == nil && streams[index].ID == series.IDFromName(streams[index].Name)
-	}
-	var names []string
-	for index, stream := range streams {
-		if isUnresolved(index) {
-			names = append(names, stream.Name)
-		}
-	}
-	listed, err := quantity.FindNamedStreams(ctx, r.Client, names)
-	for index := range streams {
-		if found, exists := listed[streams[index].Name]; exists && isUnresolved(index) {
-			streams[index].ID, stored[index] = found.ID, &found
-		}
-		r.hasListedAngle = r.hasListedAngle || stored[index] != nil && quantity.IsAngle(*stored[index])
-	}
-	return stored, err
-}
-
-// CheckDeletedNames refuses a deletion that names a stream with an ID of its own, which it would leave unchanged.
-// Without the scope read, it accepts all streams.
-func (r *Request) CheckDeletedNames(ctx context.Context, streams []series.Stream) error {
-	return r.requireDerivedIDs(ctx, streams, "delete from it")
-}
-
-func (r *Request) requireDerivedIDs(ctx context.Context, streams []series.Stream, purpose string) error {
-	streams = slices.DeleteFunc(slices.Clone(streams), isListedByID)
-	resolved := slices.Clone(streams)
-	if err := r.resolveIDs(ctx, resolved); err != nil && !series.HasCode(err, series.CodeForbidden) {
-		return err
-	}
-	for index, stream := range resolved {
-		if stream.ID != streams[index].ID {
-			return invalidf("stream %q was written with an ID of its own; pass id=%s to %s", stream.Name, stream.ID, purpose)
-		}
-	}
-	return nil
-}
-
-func (r *Request) parseListedStreams() ([]series.Stream, error) {
-	streams, err := ParseStreams(r.Parameters)
+func (r *Request) parseListedStreams(ctx context.Context) ([]series.Stream, error) {
+	streams, err := ParseStreams(ctx, r.Client, r.Parameters)
 	if err == nil && len(streams) == 0 {
 		err = invalidf("no stream is selected: the parameter stream is missing")
 	}
@@ -183,7 +105,7 @@ func (r *Request) parseListedStreams() ([]series.Stream, error) {
 
 // loadMetadata replaces each of streams that exists by its stored name and tags.
 func (r *Request) loadMetadata(ctx context.Context, streams []series.Stream, mustExist bool) error {
-	stored, err := r.resolveNames(ctx, streams)
+	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
 	if err != nil {
 		return err
 	}
@@ -211,7 +133,7 @@ func (r *Request) findStreams(ctx context.Context, mustExist bool, filters ...se
 		streams = append(streams, matches...)
 	}
 	if first := filters[0]; len(streams) == 0 && mustExist {
-		return nil, series.Errorf(series.CodeNotFound, "no stream matches prefix=%q contains=%q tags=%v", first.Prefix, first.Contains, first.Tags)
+		return nil, series.Errorf(series.CodeNotFound, "no stream matches prefix=%q contains=%q tags=%q", first.Prefix, first.Contains, r.Parameters["tag"])
 	}
 	return series.SortStreams(streams, 0), nil
 }

@@ -21,15 +21,9 @@ type EventOutput interface {
 // Subscribe passes the events of the subscription that parameters describe to output, until
 // an error or the end of ctx. The first event has only the cursor at which the subscription starts.
 func Subscribe(ctx context.Context, connection *client.Client, parameters url.Values, output EventOutput) error {
-	options, listed, err := parseSubscription(parameters)
+	options, listed, err := parseSubscription(ctx, connection, parameters)
 	if err != nil {
 		return err
-	}
-	// After the deletion of a stream with an ID of its own, a resumed subscription could not resolve its name.
-	if parameters.Has("stream") {
-		if err := (&Request{Client: connection}).requireDerivedIDs(ctx, listed, "subscribe to it"); err != nil {
-			return err
-		}
 	}
 	if listed != nil {
 		options.IDs = series.ListIDs(listed)
@@ -77,7 +71,8 @@ func (w *eventWriter) writeEvent(event events.Event) error {
 	return admission.Yield(w.taskContext)
 }
 
-func parseSubscription(parameters url.Values) (options client.SubscribeOptions, listed []series.Stream, err error) {
+func parseSubscription(ctx context.Context, c *client.Client, parameters url.Values,
+) (options client.SubscribeOptions, listed []series.Stream, err error) {
 	if err := CheckParameters(parameters, strings.Fields(manyStreams+" cursor")); err != nil {
 		return options, nil, err
 	}
@@ -86,7 +81,7 @@ func parseSubscription(parameters url.Values) (options client.SubscribeOptions, 
 		options.Filter, err = request.parseFilter()
 		return options, nil, err
 	}
-	listed, err = ParseStreams(parameters)
+	listed, err = ParseStreams(ctx, c, parameters)
 	if err == nil && len(listed) == 0 {
 		err = invalidf("no stream is selected: the parameter stream is missing")
 	}

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/platform/fencing"
@@ -16,35 +17,49 @@ const (
 	tagUpdateCopyCount = 2
 )
 
-// UpdateTags applies changes to the streams that the parameters select as in a query, and returns their number.
-func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (streamCount int, _ error) {
+// UpdateTags applies changes to the streams that the parameters select as in a query. With an error, none has changed,
+// unless it is fencing.ErrAttemptRefused. Otherwise each has its own outcome.
+func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (outcomes []series.TagOutcome, _ error) {
 	if err := CheckParameters(r.Parameters, []string{"stream", "id", "prefix", "contains", "tag"}); err != nil {
-		return 0, err
+		return nil, err
 	}
 	streams, err := r.selectStreams(ctx, true)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := r.checkTagUpdate(streams, changes); err != nil {
-		return 0, err
+		return nil, err
 	}
 	streamBytes := int(record.MeasureMetadata("", changes)) + series.MaxNameBytes
 	callStreamCount := max(min(tagUpdateCallBytes/streamBytes, len(streams)), 1)
 	if err := r.reserveMemory(ctx, callStreamCount*streamBytes*tagUpdateCopyCount); err != nil {
-		return 0, err
+		return nil, err
 	}
-	var refusal error // The next attempt repeats only the refused ranges, so the other calls must still be made.
-	for start := 0; start < len(streams); start += callStreamCount {
-		err := r.Client.UpdateTags(ctx, series.ListIDs(streams[start:min(start+callStreamCount, len(streams))]), changes)
-		if errors.Is(err, fencing.ErrAttemptRefused) {
-			refusal = err
-		} else if err != nil {
-			failure := *series.AsError(err)
-			failure.MayBeStored = failure.MayBeStored || start > 0
-			return 0, &failure
+	for batch := range slices.Chunk(streams, callStreamCount) {
+		batchOutcomes, err := r.Client.UpdateEachStreamTags(ctx, series.ListIDs(batch), changes)
+		if err != nil && len(outcomes) == 0 {
+			return nil, err
 		}
+		for _, stream := range batch[len(batchOutcomes):] {
+			batchOutcomes = append(batchOutcomes, series.TagOutcome{Stream: stream, Failure: series.AsError(err)})
+		}
+		outcomes = append(outcomes, batchOutcomes...)
 	}
-	return len(streams), refusal
+	return outcomes, findAttemptRefusal(outcomes)
+}
+
+// findAttemptRefusal returns nil unless the next attempt, which repeats only the refused ranges, completes the update.
+func findAttemptRefusal(outcomes []series.TagOutcome) (refusal error) {
+	for _, outcome := range outcomes {
+		if outcome.Failure == nil {
+			continue
+		}
+		if !errors.Is(outcome.Failure, fencing.ErrAttemptRefused) {
+			return nil
+		}
+		refusal = outcome.Failure
+	}
+	return refusal
 }
 
 // checkTagUpdate fails before any of streams has changed.

@@ -44,11 +44,20 @@ func (r *Request) scanWindows(ctx context.Context, data dataset, grid quantity.W
 		source = source.WithArithmeticMeans()
 	}
 	parts := source.ScanWindows(ctx, data.listInputIDs(), grid.Interval, grid.Width)
-	if mean == quantity.MeanArithmetic || !slices.ContainsFunc(data.streams, quantity.IsAngle) && !r.hasListedAngle {
+	if mean == quantity.MeanArithmetic || !r.mayHaveAngle(ctx, data.streams) {
 		return parts
 	}
 	r.expectLateWarnings()
 	return r.reportOmittedMeans(data.streams, parts)
+}
+
+// mayHaveAngle reads the tags of streams, unless a filter has returned them.
+func (r *Request) mayHaveAngle(ctx context.Context, streams []series.Stream) bool {
+	if hasAngle := slices.ContainsFunc(streams, quantity.IsAngle); hasAngle || r.hasFilter() {
+		return hasAngle
+	}
+	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
+	return err != nil || slices.ContainsFunc(stored, func(stream *series.Stream) bool { return stream != nil && quantity.IsAngle(*stream) })
 }
 
 // reportOmittedMeans yields parts, and then adds a warning for each of streams that has windows with points but no mean.

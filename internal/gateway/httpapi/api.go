@@ -54,10 +54,8 @@ type api struct {
 	client *client.Client
 	// Nodes share their capacity among producers, so large requests have their own.
 	writer, bulkWriter *client.Writer
-	// creationWriter is separate, because a node of an earlier release closes its connection.
-	creationWriter *client.Writer
-	recentOwners   ownerCache
-	requestWriters *semaphore.Weighted
+	organizations      InfluxOrganizations
+	requestWriters     *semaphore.Weighted
 	// newestStamp is from the refusals of attempts. It is nil before the first one.
 	newestStamp atomic.Pointer[pb.OwnershipStamp]
 
@@ -67,11 +65,10 @@ type api struct {
 }
 
 // Register adds the routes of the API to mux. They work until c is closed.
-func Register(mux *http.ServeMux, c *client.Client) {
+func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganizations) {
 	a := &api{
-		client: c,
+		client: c, organizations: organizations,
 		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions),
-		creationWriter: c.NewWriter(writerOptions),
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory), subscriptionPool: budget.NewPool(task.System, subscriptionMemory),

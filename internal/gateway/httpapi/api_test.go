@@ -94,6 +94,7 @@ func testQueries(t *testing.T, s *testServer) {
 	s.expectReply(t, "POST /v1/write", `{"streams": [
 		{"name": "q/a", "tags": {"unit": "V"}, "times": [30, 10, "20", 60, 10], "values": [3, 9, 1, "NaN", 5]},
 		{"name": "q/b", "id": "`+id+`", "times": [11, 40], "values": [7, 8]}]}`, `{"point_count":7}`)
+	b := "q/b@" + id
 	for query, expected := range map[string]string{
 		"raw?stream=q/a&start=10&end=30": `{"times":[10,20],"values":[5,1]}`,
 		"raw?id=" + id:                   `{"times":[11,40],"values":[7,8]}`,
@@ -102,21 +103,21 @@ func testQueries(t *testing.T, s *testServer) {
 			`"max":[5,3,"NaN"],"stddev":[2,0,"NaN"],"non_finite":[0,0,1]}`,
 		"windows?stream=q/a&end=31&width=25&format=csv&time_format=ns": "time,count,min,mean,max,stddev,non_finite\n0,2,1,3,5,2,0\n25,1,3,3,3,0,0\n",
 		"windows?id=" + id + "&max_windows=1":                          `{"width":64,"times":[0],"count":[2],"min":[7],"mean":[7.5],"max":[8],"stddev":[0.5],"non_finite":[0]}`,
-		"join?prefix=q/&tolerance=1&end=40":                            `{"times":[10,20,30],"streams":[{"name":"q/a","values":[5,1,3]},{"name":"q/b","values":[7,null,null]}]}`,
+		"join?prefix=q/&tolerance=1&end=40":                            `{"times":[10,20,30],"streams":[{"name":"q/a","values":[5,1,3]},{"name":"` + b + `","values":[7,null,null]}]}`,
 		"batch/raw?stream=x&stream=q/a&stream=y&end=11":                `{"streams":[{"name":"x","times":[],"values":[]},{"name":"q/a","times":[10],"values":[5]},{"name":"y","times":[],"values":[]}]}`,
-		"batch/raw?prefix=q/&end=12&format=csv&time_format=ns":         "name,time,value\nq/a,10,5\nq/b,11,7\n",
+		"batch/raw?prefix=q/&end=12&format=csv&time_format=ns":         "name,time,value\nq/a,10,5\n" + b + ",11,7\n",
 		"batch/windows?prefix=none/&width=1s":                          `{"streams":[]}`,
-		"earliest?prefix=q/":                                           `{"streams":[{"name":"q/a","time":10,"value":5},{"name":"q/b","time":11,"value":7}]}`,
+		"earliest?prefix=q/":                                           `{"streams":[{"name":"q/a","time":10,"value":5},{"name":"` + b + `","time":11,"value":7}]}`,
 		"latest?stream=q/a&stream=x":                                   `{"streams":[{"name":"q/a","time":60,"value":"NaN"},{"name":"x","time":null,"value":null}]}`,
 		"nearest?stream=q/a&time=20&direction=backward":                `{"streams":[{"name":"q/a","time":10,"value":5}]}`,
 		"excursions?prefix=q/&below=4":                                 `{"excursions":[{"name":"q/a","first":20,"last":30,"count":2,"extreme":1}]}`,
 		"excursions?prefix=q/b&above=0&max_gap=28&format=csv&time_format=ns": "name,first,last,count,extreme\n" +
-			"q/b,11,11,1,7\nq/b,40,40,1,8\n",
-		"join?prefix=q/&tolerance=25&format=csv&time_format=ns": "time,q/a,q/b\n10,5,7\n20,1,\n30,3,8\n60,NaN,\n",
+			b + ",11,11,1,7\n" + b + ",40,40,1,8\n",
+		"join?prefix=q/&tolerance=25&format=csv&time_format=ns": "time,q/a," + b + "\n10,5,7\n20,1,\n30,3,8\n60,NaN,\n",
 		"completeness?stream=q/a&rate=1e8": `{"streams":[{"name":"q/a","expected":6,"received":4,"non_finite":1,"gap_count":1,` +
 			`"gaps":[{"start":31,"end":60,"missing":2}]}]}`,
 		"streams?prefix=q/&tag=unit=V":          `{"match_count":1,"streams":[{"name":"q/a","id":"` + series.IDFromName("q/a").String() + `","tags":{"unit":"V"}}]}`,
-		"streams?contains=Q/&after=q/a&limit=1": `{"match_count":1,"streams":[{"name":"q/b","id":"` + id + `","tags":{}}]}`,
+		"streams?contains=Q/&after=q/a&limit=1": `{"match_count":1,"streams":[{"name":"` + b + `","id":"` + id + `","tags":{}}]}`,
 	} {
 		s.expectReply(t, "GET /v1/"+query, "", expected)
 	}

@@ -272,7 +272,7 @@ func testWriteOfAnEndedRequestIsNotSent(t *testing.T, s *testServer) {
 	require.NoError(t, err)
 	defer connection.Close()
 	mux := http.NewServeMux()
-	Register(mux, connection)
+	Register(mux, connection, InfluxOrganizations{})
 	sendWrite := func(ctx context.Context, body string) int {
 		response := httptest.NewRecorder()
 		mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/write", strings.NewReader(body)))

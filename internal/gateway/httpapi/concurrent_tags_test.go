@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"testing"
 
@@ -19,13 +18,11 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 1})
 	t.Run("DeletionOvertakesAnUpdate", func(t *testing.T) { testTagUpdateThatADeletionOvertakes(t, s) })
-	t.Run("OrganizationsClaimAnUntaggedStream", func(t *testing.T) { testConcurrentClaims(t, s) })
 	const streamCount = 20
 	for index := range streamCount {
 		names := []string{fmt.Sprint("tagged/", index), fmt.Sprint("deleted/", index)}
@@ -59,28 +56,6 @@ func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 	}
 }
 
-func testConcurrentClaims(t *testing.T, s *testServer) {
-	for round := range 10 {
-		bucket := fmt.Sprint("claimed", round)
-		s.writeLines(t, "/write?db="+bucket, "m f=9 1", http.StatusNoContent)
-		var statuses [4]int
-		var requests sync.WaitGroup
-		for index := range statuses {
-			requests.Go(func() {
-				statuses[index], _ = s.send(t, fmt.Sprintf("POST /api/v2/write?bucket=%s&org=o%d", bucket, index), fmt.Sprintf("m f=%d 1", index))
-			})
-		}
-		requests.Wait()
-		ownerIndex := slices.Index(statuses[:], http.StatusNoContent)
-		require.NotContains(t, statuses[ownerIndex+1:], http.StatusNoContent)
-		s.expectPoints(t, bucket+"/", fmt.Sprintf("%s/m/f,1,%d", bucket, ownerIndex))
-
-		ids := []series.StreamID{series.IDFromName(bucket + "/m/f")}
-		require.ErrorContains(t, s.client.AddTags(t.Context(), ids, map[string]string{organizationTag: "late"}), "already has another value")
-		require.NoError(t, s.client.AddTags(t.Context(), ids, map[string]string{organizationTag: fmt.Sprint("o", ownerIndex)}))
-	}
-}
-
 // interceptedConn calls beforeWriteStream before it opens a write stream.
 type interceptedConn struct {
 	net.Conn
@@ -97,6 +72,7 @@ func (c interceptedConn) Write(data []byte) (int, error) {
 // testTagUpdateThatADeletionOvertakes deletes a stream between the check of an update and its write.
 func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer) {
 	const streamCount = 2000 // An owner checks up to 1,024 together.
+	const deletedIndex = 1500
 	created, ids := make([]series.Stream, streamCount), make([]series.StreamID, streamCount)
 	for index := range created {
 		created[index] = series.Named(fmt.Sprint("overtaken/", index))
@@ -108,7 +84,7 @@ func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer) {
 	require.NoError(t, err)
 	require.NoError(t, ack.Wait(t.Context()))
 
-	deleteStream := sync.OnceFunc(func() { s.requireStatus(t, "DELETE /v1/streams?id="+ids[streamCount-1].String(), "", http.StatusOK) })
+	deleteStream := sync.OnceFunc(func() { s.requireStatus(t, "DELETE /v1/streams?id="+ids[deletedIndex].String(), "", http.StatusOK) })
 	connection, err := client.Connect(t.Context(), s.cluster.URL(), client.Options{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -118,15 +94,24 @@ func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer) {
 	require.NoError(t, err)
 	defer connection.Close()
 
-	failure := series.AsError(connection.UpdateTags(t.Context(), ids, map[string]string{"site": "north"}))
-	require.NotNil(t, failure)
-	require.Equal(t, series.CodeNotFound, failure.Code)
+	outcomes, err := connection.UpdateEachStreamTags(t.Context(), ids, map[string]string{"site": "north"})
+	require.NoError(t, err)
 	streams, err := s.client.Describe(t.Context(), ids)
 	require.NoError(t, err)
-	require.Nil(t, streams[streamCount-1])
-	if len(streams[0].Tags) > 0 {
-		require.True(t, failure.MayBeStored)
-		err = fmt.Errorf("the refused update has set the tags %v", streams[0].Tags)
+	for index, outcome := range outcomes {
+		require.Equal(t, created[index], outcome.Stream)
+		if index == deletedIndex {
+			require.Nil(t, streams[index])
+			require.Equal(t, series.CodeNotFound, outcome.Failure.Code)
+			require.False(t, outcome.Failure.MayBeStored)
+		} else {
+			require.Nil(t, outcome.Failure)
+			require.Equal(t, map[string]string{"site": "north"}, streams[index].Tags)
+		}
 	}
-	expectedfailure.RequireFailure(t, err, "the refused update has set")
+	summary := series.AsError(series.SummarizeTagOutcomes(outcomes))
+	require.True(t, summary.MayBeStored)
+	require.Contains(t, summary.Message, "updated 1999 of 2000 streams")
+	require.Equal(t, tagOutcomeDocument{Name: "overtaken/0", Updated: true}, describeTagOutcomes(outcomes)[0])
+	require.Equal(t, series.CodeNotFound, describeTagOutcomes(outcomes)[deletedIndex].Error.Code)
 }

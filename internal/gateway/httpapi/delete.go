@@ -15,7 +15,7 @@ import (
 )
 
 func (a *api) handleDeletePoints(response http.ResponseWriter, request *http.Request) error {
-	parameters, streams, err := parseDeletion(request, []string{"stream", "id", "start", "end", "time_unit"})
+	parameters, streams, err := a.parseDeletion(request, []string{"stream", "id", "start", "end", "time_unit"})
 	if err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func (a *api) handleDeletePoints(response http.ResponseWriter, request *http.Req
 }
 
 func (a *api) handleDeleteStreams(response http.ResponseWriter, request *http.Request) error {
-	_, streams, err := parseDeletion(request, []string{"stream", "id"})
+	_, streams, err := a.parseDeletion(request, []string{"stream", "id"})
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func parseURLParameters(request *http.Request) (url.Values, error) {
 }
 
 // parseDeletion returns the parameters of request, whose names must be in accepted, and the streams that they list.
-func parseDeletion(request *http.Request, accepted []string) (url.Values, []series.Stream, error) {
+func (a *api) parseDeletion(request *http.Request, accepted []string) (url.Values, []series.Stream, error) {
 	parameters, err := parseURLParameters(request)
 	if err != nil {
 		return nil, nil, err
@@ -57,7 +57,7 @@ func parseDeletion(request *http.Request, accepted []string) (url.Values, []seri
 	if err := cmp.Or(refuseUnreadBody(request), export.CheckParameters(parameters, accepted)); err != nil {
 		return nil, nil, err
 	}
-	streams, err := export.ParseStreams(parameters)
+	streams, err := export.ParseStreams(request.Context(), a.client, parameters)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -69,9 +69,6 @@ func parseDeletion(request *http.Request, accepted []string) (url.Values, []seri
 
 // deleteEach deletes interval from each of streams, or the streams if it is nil. It returns when that is durable.
 func (a *api) deleteEach(ctx context.Context, response http.ResponseWriter, streams []series.Stream, interval *series.Interval) (err error) {
-	if err := (&export.Request{Client: a.client}).CheckDeletedNames(ctx, streams); err != nil {
-		return err
-	}
 	// Its own writer tells the owners who deletes, and keeps their wait for the audit log from delaying writes.
 	writer := a.client.NewWriterWithContext(ctx, writerOptions)
 	defer writer.Close()

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -31,6 +31,7 @@ var (
 type lineParser struct {
 	precision   time.Duration
 	defaultTime int64
+	resolveName func(string) series.Stream
 
 	runs       []client.Run
 	runIndexes map[series.StreamID]int
@@ -41,8 +42,6 @@ type lineParser struct {
 
 	section     lineSection
 	entryNumber int
-	// hasSpannedLines is set once firstDropReason names a string that spans lines.
-	hasSpannedLines bool
 	// series holds the series of section by their measurement and tags, separated
 	// by zero bytes. Two orders of the same tags share their runs through runIndexes.
 	series map[string]*lineSeries
@@ -69,12 +68,15 @@ type lineField struct {
 
 func newLineParser(precision time.Duration, now time.Time, meter *writeMeter) *lineParser {
 	return &lineParser{precision: precision, defaultTime: now.Truncate(precision).UnixNano(), meter: meter,
-		runIndexes: map[series.StreamID]int{}}
+		resolveName: series.Named, runIndexes: map[series.StreamID]int{}}
 }
 
 // parseSections returns valid runs, each with at least one point.
 func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error) {
-	for section := range splitAtOpenQuotes(sections) {
+	for _, section := range sections {
+		if err := checkStrings(section); err != nil {
+			return nil, err
+		}
 		if p.series == nil || section.bucket != p.section.bucket {
 			p.series = map[string]*lineSeries{}
 		}
@@ -88,25 +90,9 @@ func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error)
 			if p.meter.failure != nil {
 				return nil, p.meter.failure
 			}
-			if section.spannedLineCount > 0 { // After a syntax error, the decoder would resume within the string.
-				break
-			}
 		}
-		p.recordSpannedLines(section)
 	}
 	return slices.DeleteFunc(p.runs, func(run client.Run) bool { return len(run.Points.Times) == 0 }), nil
-}
-
-// recordSpannedLines reports the lines within strings, because two stray quotes around valid lines look the same.
-func (p *lineParser) recordSpannedLines(section lineSection) {
-	if section.spannedLineCount == 0 {
-		return
-	}
-	if p.droppedCount += section.spannedLineCount; !p.hasSpannedLines {
-		lastLine := section.lineOffset + int64(bytes.Count(bytes.TrimSuffix(section.lines, []byte("\n")), []byte("\n"))) + 1
-		p.firstDropReason += fmt.Sprintf("; a string spans lines %d to %d, so check them for stray quotes", lastLine-int64(section.spannedLineCount), lastLine)
-		p.hasSpannedLines = true
-	}
 }
 
 func (p *lineParser) recordDrop(reason error) {
@@ -179,7 +165,8 @@ func (p *lineParser) addField(current *lineSeries, field []byte, value lineproto
 }
 
 func (p *lineParser) findRun(name string, tags map[string]string) (int, error) {
-	stream := series.Stream{ID: series.IDFromName(name), Name: name, Tags: tags}
+	stream := p.resolveName(name)
+	stream.Tags = tags
 	if err := stream.Validate(); err != nil {
 		return 0, err
 	}
@@ -235,6 +222,9 @@ func (p *lineParser) parseSeries(decoder *lineprotocol.Decoder) (*lineSeries, er
 	created.prefix = p.section.bucket.formatSeriesPrefix(parts[0], created.tags)
 	if len(created.prefix) > series.MaxNameBytes {
 		return nil, errLongName
+	}
+	if organization := p.section.bucket.organization; organization != "" && len(created.tags) < series.MaxTagCount {
+		created.tags[formernames.OrganizationTag] = organization
 	}
 	p.series[string(p.key)] = created
 	p.meter.addStream(&p.seriesMetadata, created.prefix, created.tags)

@@ -5,9 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -57,34 +55,20 @@ func testInfluxClient(t *testing.T, s *testServer) {
 func testInfluxOrganizations(t *testing.T, s *testServer) {
 	const path = "/api/v2/write?bucket=shared&org="
 	s.writeLines(t, path+"north", "m f=1 1", http.StatusNoContent)
-	require.Contains(t, s.writeLines(t, path+"south", "m g=9,f=9 1", http.StatusBadRequest), "another organization")
-	s.writeLines(t, path+"north", "m f=2 2", http.StatusNoContent)
-	s.expectReply(t, "PATCH /v1/streams?prefix=shared/", `{"tags":{"influx_org":"south"}}`, `{"stream_count":1}`)
-	s.writeLines(t, path+"south", "m f=3 3", http.StatusNoContent)
-	s.expectPoints(t, "shared/", "shared/m/f,1,1", "shared/m/f,2,2", "shared/m/f,3,3")
+	s.writeLines(t, path+"south", "m g=2 1", http.StatusNoContent)
+	s.writeLines(t, path+"south", "m f=3 1", http.StatusNoContent)
+	s.writeLines(t, path+"north", "m g=4 1", http.StatusNoContent)
+	s.writeLines(t, path, "m f=5 1", http.StatusNoContent)
+	s.writeLines(t, "/write?db=org=north/shared", "m f=6 1", http.StatusBadRequest)
+	s.expectPoints(t, "org=north/shared/", "org=north/shared/m/f,1,1", "org=north/shared/m/g,1,4")
+	s.expectPoints(t, "org=south/shared/", "org=south/shared/m/f,1,3", "org=south/shared/m/g,1,2")
+	s.expectPoints(t, "shared/", "shared/m/f,1,5")
+	s.expectRows(t, map[string]string{"latest?tag=influx_org=south&contains=/m/g": "org=south/shared/m/g,1,2"})
+	s.writeLines(t, path+"north", "limit,"+formatList("k%d=v", series.MaxTagCount)+" f=1 1", http.StatusNoContent)
 
-	s.writeLines(t, "/write?db=untagged", "m f=1 1", http.StatusNoContent)
-	s.writeLines(t, "/api/v2/write?bucket=untagged&org=north", "m f=2 2", http.StatusNoContent)
-	require.Contains(t, s.writeLines(t, "/api/v2/write?bucket=untagged&org=south", "m f=9 2", http.StatusBadRequest), "another organization")
-	s.expectPoints(t, "untagged/", "untagged/m/f,1,1", "untagged/m/f,2,2")
-
-	const tagsPath = "/api/v2/write?bucket=tag-limit&org=north"
-	s.writeLines(t, tagsPath, "m,"+formatList("k%d=v", series.MaxTagCount-1)+" f=1,g=1 1", http.StatusNoContent)
-	require.Contains(t, s.writeLines(t, tagsPath, "m,"+formatList("k%d=v", series.MaxTagCount)+" f=1 1", http.StatusBadRequest), "has 64 tags")
-
-	for round := range 20 {
-		var statuses [2]int
-		var requests sync.WaitGroup
-		for index := range statuses {
-			requests.Go(func() {
-				statuses[index], _ = s.send(t, fmt.Sprintf("POST /api/v2/write?bucket=race%d&org=o%d", round, index), fmt.Sprint("m f=1 ", index))
-			})
-		}
-		requests.Wait()
-		require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusBadRequest}, statuses)
-		prefix := fmt.Sprintf("race%d/", round)
-		s.expectPoints(t, prefix, fmt.Sprintf("%sm/f,%d,1", prefix, slices.Index(statuses[:], http.StatusNoContent)))
-	}
+	const id = "0f8fad5b-d9cb-469f-a165-70867728950e"
+	s.writeLines(t, "/write?db=suffix", "a f@"+id+"=1 1\nb f@"+id+"=2 1", http.StatusNoContent)
+	s.expectPoints(t, "suffix/", "suffix/a/f%40"+id+",1,1", "suffix/b/f%40"+id+",1,2")
 }
 
 func testInfluxPartialWrites(t *testing.T, s *testServer) {
@@ -106,7 +90,7 @@ func testInfluxPartialWrites(t *testing.T, s *testServer) {
 	for database, path := range map[string]string{"partial1": "/write?db=", "partial2": "/api/v2/write?bucket="} {
 		reply := s.writeLines(t, path+database, strings.Join(lines, "\n"), http.StatusBadRequest)
 		require.NoError(t, json.Unmarshal([]byte(reply), &actual))
-		require.Regexp(t, `^partial write: .*entry 1: field "note": a string .* dropped=9$`, actual.Error)
+		require.Regexp(t, `^partial write: .*entry 1: field "note": a string .* dropped=8$`, actual.Error)
 		require.True(t, actual.MayBeStored)
 		a, b := database+"/m/a", database+"/m/b"
 		s.expectPoints(t, database, a+",1,1", a+",2,3", a+",5,4", b+",1,2", b+",6,5")

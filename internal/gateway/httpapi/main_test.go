@@ -45,7 +45,7 @@ func startTestServer(t *testing.T, config localcluster.Config) *testServer {
 	cluster := clustertest.Start(t, config)
 	connection := cluster.ConnectClient(t.Context())
 	mux := http.NewServeMux()
-	Register(mux, connection)
+	Register(mux, connection, InfluxOrganizations{})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return &testServer{server.URL, cluster, connection, loadSpecification(t)}

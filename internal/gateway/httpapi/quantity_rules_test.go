@@ -3,7 +3,6 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/google/uuid"
@@ -11,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
-	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestQuantityRules(t *testing.T) {
@@ -118,39 +115,23 @@ func testMedianBase(t *testing.T, s *testServer) {
 }
 
 func testOwnIDs(t *testing.T, s *testServer) {
-	for _, stream := range [][2]string{{"o/V", "100,0"}, {"o/status", "0,32768"}, {"o/twin", "1,1"}, {"o/twin", "2,2"}} {
-		body := fmt.Sprintf(`{"streams":[{"name":%q,"id":%q,"times":[1,2],"values":[%s]}]}`, stream[0], uuid.New(), stream[1])
-		status, reply := s.send(t, "POST /v1/write", body)
-		require.Equal(t, http.StatusOK, status, reply)
+	write := func(name, values string) (canonicalName string) {
+		id := uuid.New()
+		s.requireStatus(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":%q,"id":%q,"times":[1,2],"values":[%s]}]}`, name, id, values), http.StatusOK)
+		return name + "@" + id.String()
 	}
+	voltage, twin := write("o/V", "100,0"), write("o/twins/V", "1,1")
+	write("o/status", "0,32768")
+	statusTwin, _ := write("o/twins/status", "0,0"), write("o/twins/status", "0,32768")
+	write("o/I.real", "3,3")
+	write("o/I.imaginary", "4,4")
 	s.expectRows(t, map[string]string{
-		"raw?stream=o/V": "1,100 2,0", "latest?stream=o/V": "o/V,2,0", `raw?quantity=2 * "o/V"`: "1,200", "excursions?prefix=o/V&below=90": "",
+		"raw?stream=" + voltage: "1,100 2,0", "latest?stream=" + voltage: voltage + ",2,0", `raw?quantity=2 * "` + voltage + `"`: "1,200",
+		"excursions?prefix=o/V&below=90": "", "excursions?prefix=o/I&above=4.5": "o/I.magnitude,1,1,1,5",
 	})
-	s.writeStream(t, "o/derived", "", "1", "1")
-	listed, err := s.client.FindStreamsWithOwnIDs(t.Context(), series.StreamFilter{Prefix: "o/"}, 0)
-	require.NoError(t, err)
-	assert.Len(t, listed, 4)
-	s.expectRefusals(t, map[string]string{"raw?stream=o/twin": "select one by its id"})
-	status, reply := s.send(t, "DELETE /v1/streams?stream=o/V", "")
-	assert.Equal(t, http.StatusBadRequest, status)
-	assert.Contains(t, reply, "pass id=")
-	s.expectRefusals(t, map[string]string{"subscribe?stream=o/V": "to subscribe to it"})
-
-	s.requireStatus(t, "POST /v1/snapshots", `{"name":"own-ids"}`, http.StatusOK)
-	s.requireStatus(t, "DELETE /v1/streams?id="+listed[0].ID.String(), "", http.StatusOK)
-	assert.Contains(t, s.requireStatus(t, "GET /v1/changes?since=own-ids&stream=o/V", "", http.StatusOK), `"o/V"`)
-}
-
-func TestNameFollowsAStreamWithAnIDOfItsOwn(t *testing.T) {
-	s := startTestServer(t, localcluster.Config{NodeCount: 1})
-	s.requireStatus(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":"a","id":%q,"times":[1,2],"values":[1,2]}]}`, uuid.New()), http.StatusOK)
-	var err error
-	if status, _ := s.send(t, "POST /v1/write", `{"streams":[{"name":"a","times":[2],"values":[3]}]}`); status == http.StatusOK {
-		if status, reply := s.send(t, "GET /v1/raw?stream=a", ""); status == http.StatusOK && !strings.Contains(reply, `"times":[1,2]`) {
-			err = fmt.Errorf("a second stream hides the first: %s", reply)
-		}
-	}
-	expectedfailure.RequireFailure(t, err, "a second stream hides the first")
+	s.expectRefusals(t, map[string]string{`raw?quantity="` + twin + `"`: "set the tag status_stream"})
+	s.requireStatus(t, "PATCH /v1/streams?stream="+twin, fmt.Sprintf(`{"tags":{"status_stream":%q}}`, statusTwin), http.StatusOK)
+	s.expectRows(t, map[string]string{`raw?quantity="` + twin + `"`: "1,1 2,1"})
 }
 
 func testSlashInName(t *testing.T, s *testServer) {

@@ -34,9 +34,9 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 		return series.Errorf(series.CodeInvalid, "precision=%.32q, expected ns, us, ms, s, m or h", parameters.Get("precision"))
 	}
 	now := time.Now()
-	guard := organizationGuard{
-		describeStreams: a.client.Describe, createStreams: a.createStreams, addTags: a.client.AddTags, recentOwners: &a.recentOwners,
-		organization: cmp.Or(parameters.Get("org"), parameters.Get("orgID")), organizationID: parameters.Get("orgID"),
+	organization, err := a.organizations.parseOrganization(parameters)
+	if err != nil {
+		return err
 	}
 	var drops dropReport
 	pointCount, err := a.writeBody(response, request, func(body []byte, meter *writeMeter) ([]client.Run, error) {
@@ -44,17 +44,21 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 		if err != nil {
 			return nil, err
 		}
-		parser := newLineParser(precision, now, meter)
-		runs, err := parser.parseSections(sections)
-		drops = parser.dropReport
+		for index := range sections {
+			if bucket := &sections[index].bucket; err == nil && len(sections[index].lines) > 0 {
+				bucket.organization = organization
+				bucket.organizationPrefix, err = a.organizations.formatPrefix(organization, bucket.database, a.client.MayHaveInfluxOrganizations())
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
-		return guard.claimStreams(meter.ctx, runs, &drops)
+		parser := newLineParser(precision, now, meter)
+		parser.resolveName = a.resolveInfluxName
+		runs, err := parser.parseSections(sections)
+		drops = parser.dropReport
+		return runs, err
 	})
-	if err == nil {
-		err = guard.confirmNewStreams(request.Context())
-	}
 	switch {
 	case err != nil:
 		return err
@@ -76,8 +80,6 @@ type lineSection struct {
 	lines  []byte
 	// lineOffset is the number of lines before the section.
 	lineOffset int64
-	// spannedLineCount is the number of lines after the first, if the section is one entry whose strings span them.
-	spannedLineCount int
 }
 
 // splitSections divides a file of "influx_inspect export" at the comments that

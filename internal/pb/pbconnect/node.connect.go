@@ -47,6 +47,9 @@ const (
 	NodeServiceHandOffProcedure = "/phasordb.v1.NodeService/HandOff"
 	// NodeServiceChangeGroupProcedure is the fully-qualified name of the NodeService's ChangeGroup RPC.
 	NodeServiceChangeGroupProcedure = "/phasordb.v1.NodeService/ChangeGroup"
+	// NodeServiceListFormerNamesProcedure is the fully-qualified name of the NodeService's
+	// ListFormerNames RPC.
+	NodeServiceListFormerNamesProcedure = "/phasordb.v1.NodeService/ListFormerNames"
 )
 
 // RoutingServiceClient is a client for the phasordb.v1.RoutingService service.
@@ -132,6 +135,8 @@ type NodeServiceClient interface {
 	HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error)
 	// ChangeGroup makes the node hand off its ranges, and open a journal in another group.
 	ChangeGroup(context.Context, *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error)
+	// ListFormerNames examines the streams of ranges that the node owns, once no writer can add a former name to them.
+	ListFormerNames(context.Context, *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the phasordb.v1.NodeService service. By default, it
@@ -169,15 +174,22 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ChangeGroup")),
 			connect.WithClientOptions(opts...),
 		),
+		listFormerNames: connect.NewClient[pb.ListFormerNamesRequest, pb.ListFormerNamesResponse](
+			httpClient,
+			baseURL+NodeServiceListFormerNamesProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListFormerNames")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	getNodeStatus *connect.Client[pb.GetNodeStatusRequest, pb.NodeStatus]
-	flush         *connect.Client[pb.FlushRequest, pb.FlushResponse]
-	handOff       *connect.Client[pb.HandOffRequest, pb.HandOffResponse]
-	changeGroup   *connect.Client[pb.ChangeGroupRequest, pb.ChangeGroupResponse]
+	getNodeStatus   *connect.Client[pb.GetNodeStatusRequest, pb.NodeStatus]
+	flush           *connect.Client[pb.FlushRequest, pb.FlushResponse]
+	handOff         *connect.Client[pb.HandOffRequest, pb.HandOffResponse]
+	changeGroup     *connect.Client[pb.ChangeGroupRequest, pb.ChangeGroupResponse]
+	listFormerNames *connect.Client[pb.ListFormerNamesRequest, pb.ListFormerNamesResponse]
 }
 
 // GetNodeStatus calls phasordb.v1.NodeService.GetNodeStatus.
@@ -216,6 +228,15 @@ func (c *nodeServiceClient) ChangeGroup(ctx context.Context, req *pb.ChangeGroup
 	return nil, err
 }
 
+// ListFormerNames calls phasordb.v1.NodeService.ListFormerNames.
+func (c *nodeServiceClient) ListFormerNames(ctx context.Context, req *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error) {
+	response, err := c.listFormerNames.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the phasordb.v1.NodeService service.
 type NodeServiceHandler interface {
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error)
@@ -225,6 +246,8 @@ type NodeServiceHandler interface {
 	HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error)
 	// ChangeGroup makes the node hand off its ranges, and open a journal in another group.
 	ChangeGroup(context.Context, *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error)
+	// ListFormerNames examines the streams of ranges that the node owns, once no writer can add a former name to them.
+	ListFormerNames(context.Context, *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -258,6 +281,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ChangeGroup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceListFormerNamesHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListFormerNamesProcedure,
+		svc.ListFormerNames,
+		connect.WithSchema(nodeServiceMethods.ByName("ListFormerNames")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceGetNodeStatusProcedure:
@@ -268,6 +297,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceHandOffHandler.ServeHTTP(w, r)
 		case NodeServiceChangeGroupProcedure:
 			nodeServiceChangeGroupHandler.ServeHTTP(w, r)
+		case NodeServiceListFormerNamesProcedure:
+			nodeServiceListFormerNamesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -291,4 +322,8 @@ func (UnimplementedNodeServiceHandler) HandOff(context.Context, *pb.HandOffReque
 
 func (UnimplementedNodeServiceHandler) ChangeGroup(context.Context, *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.NodeService.ChangeGroup is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListFormerNames(context.Context, *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.NodeService.ListFormerNames is not implemented"))
 }

@@ -48,8 +48,13 @@ func NewErrorDocument(err error) ErrorDocument {
 // WriteError replies with the status and the JSON document of err.
 func WriteError(response http.ResponseWriter, err error) {
 	document := NewErrorDocument(err)
-	document.setRetryHeader(response)
-	WriteJSON(response, document.getStatus(), document)
+	document.WriteExtended(response, document)
+}
+
+// WriteExtended replies with the status of d, and with a document that embeds d.
+func (d ErrorDocument) WriteExtended(response http.ResponseWriter, document any) {
+	d.setRetryHeader(response)
+	WriteJSON(response, d.getStatus(), document)
 }
 
 func (d ErrorDocument) getStatus() int {

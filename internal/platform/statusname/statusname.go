@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/phasordb/phasordb/series"
 )
 
 // None is the value of the tag status_stream for a stream that has no status stream.
@@ -31,7 +33,11 @@ func findDevicePrefix(name, unit string) string {
 
 // ListCandidates returns the possible names of the status stream beside the stream called name, in the order of preference.
 func ListCandidates(name, unit string) []string {
-	return listNames(findDevicePrefix(name, unit))
+	prefix := findDevicePrefix(name, unit)
+	if key, _, hasKey := strings.Cut(name, series.KeySeparator); hasKey && len(key) >= len(prefix) { // The key is the device, as in "pmu1::VA".
+		return append(listNames(key+series.KeySeparator), listNames(prefix)...)
+	}
+	return listNames(prefix)
 }
 
 // ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.

@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/clusterstatus"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/gateway/httpapi"
 	"github.com/phasordb/phasordb/internal/gateway/web"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -34,7 +35,7 @@ const maxApplyWorkers = 4
 
 // RunNode runs a storage node on objects. It sets config.Address, config.Location and config.ApplyWorkerCount.
 // When ctx ends, it hands its ranges to other nodes and returns.
-func RunNode(ctx context.Context, env *server.Environment, objects objectstore.Store, config node.Config) error {
+func RunNode(ctx context.Context, env *server.Environment, objects objectstore.Store, organizations httpapi.InfluxOrganizations, config node.Config) error {
 	config.Address = env.Address
 	config.Location = env.Location
 	config.ApplyWorkerCount = min(runtime.GOMAXPROCS(0)/2, maxApplyWorkers)
@@ -50,7 +51,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 	if err != nil {
 		return err
 	}
-	api := &lazyAPI{connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) }}
+	api := &lazyAPI{organizations: organizations, connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) }}
 	defer api.close()
 	serveNode(env, component, config, api.openSearcher)
 	serveAuditLog(env, component, objects)

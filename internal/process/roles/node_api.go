@@ -15,7 +15,8 @@ import (
 // lazyAPI starts the HTTP API at its first request, or at the first search that needs its client. That client keeps
 // a routing table and a stream of heartbeats, which a node that serves only the Go client does not need.
 type lazyAPI struct {
-	connect func(context.Context) (*client.Client, error)
+	connect       func(context.Context) (*client.Client, error)
+	organizations httpapi.InfluxOrganizations
 
 	mutex  sync.Mutex
 	client *client.Client
@@ -40,7 +41,7 @@ func (a *lazyAPI) start(ctx context.Context) (err error) {
 			return err
 		}
 		a.mux = http.NewServeMux()
-		httpapi.Register(a.mux, a.client)
+		httpapi.Register(a.mux, a.client, a.organizations)
 	}
 	return nil
 }

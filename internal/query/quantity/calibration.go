@@ -27,7 +27,7 @@ func parseCalibration(stream series.Stream) (Calibration, error) {
 		fields = map[string]*float64{"scale": &c.scale, "offset": &c.offset}
 	case angle.InferFullTurn(stream) != 0:
 		fields = map[string]*float64{"angle_offset": &c.angleOffset}
-	case FindOtherPart(stream.Name) != "":
+	case FindOtherPart(stream.BaseName()) != "":
 		fields = map[string]*float64{"scale": &c.scale, "angle_offset": &c.angleOffset}
 	case base == "V" || base == "A" || path.Ext(stream.Name) == magnitudeSuffix:
 		fields = map[string]*float64{"scale": &c.scale}
@@ -119,12 +119,15 @@ func (c *compiler) compileInput(ctx context.Context, stream series.Stream) (term
 
 // rotatePart subtracts offsetRadians from the angle of the rectangular phasor to which part belongs.
 func (c *compiler) rotatePart(ctx context.Context, part term, offsetRadians float64) (term, error) {
-	name := part.input.stream.Name
-	otherStream, err := c.findStream(ctx, FindOtherPart(name))
+	name := part.input.stream.BaseName()
+	otherParts, err := findRelatedStreams(ctx, c.source, []*input{part.input}, listOtherPartNames, refuseDuplicate)
+	if err == nil && otherParts[0].Name == "" {
+		err = series.Errorf(series.CodeNotFound, "stream %q does not exist", FindOtherPart(name))
+	}
 	if err != nil {
 		return term{}, series.AsError(err).WithPrefix("apply the tag angle_offset of %q", name)
 	}
-	other, err := c.quantity.addScaledInput(otherStream)
+	other, err := c.quantity.addScaledInput(otherParts[0])
 	sine, cosine := math.Sincos(offsetRadians)
 	if strings.HasSuffix(name, imaginarySuffix) {
 		sine = -sine

@@ -82,20 +82,9 @@ func (c *compiler) compilePair(ctx context.Context, pair []*series.Stream, build
 
 // findChannelStreams returns the magnitude, the angle, the real part and the imaginary part. A missing one is nil.
 func (c *compiler) findChannelStreams(ctx context.Context, channel string) ([]*series.Stream, error) {
-	var names []string
 	var ids []series.StreamID
 	for _, suffix := range []string{magnitudeSuffix, angleSuffix, realSuffix, imaginarySuffix} {
-		names, ids = append(names, channel+suffix), append(ids, series.IDFromName(channel+suffix))
+		ids = append(ids, c.source.ResolveName(channel+suffix).ID)
 	}
-	streams, err := c.source.Describe(ctx, ids)
-	if err != nil || !slices.Contains(streams[:2], nil) || !slices.Contains(streams[2:], nil) {
-		return streams, err
-	}
-	listed, err := FindNamedStreams(ctx, c.source, names)
-	for index, name := range names {
-		if stream, exists := listed[name]; exists && streams[index] == nil {
-			streams[index] = &stream
-		}
-	}
-	return streams, err
+	return c.source.Describe(ctx, ids)
 }

@@ -137,7 +137,7 @@ func (c *compiler) compileStream(ctx context.Context, name string) (term, error)
 
 // findStream accepts the name of a stream, or its UUID.
 func (c *compiler) findStream(ctx context.Context, name string) (series.Stream, error) {
-	ids := []series.StreamID{series.IDFromName(name)}
+	ids := []series.StreamID{c.source.ResolveName(name).ID}
 	var id series.StreamID
 	if id.UnmarshalText([]byte(name)) == nil {
 		ids = append(ids, id)
@@ -150,10 +150,6 @@ func (c *compiler) findStream(ctx context.Context, name string) (series.Stream, 
 		if stream != nil {
 			return *stream, nil
 		}
-	}
-	listed, err := FindNamedStreams(ctx, c.source, []string{name})
-	if stream, exists := listed[name]; exists || err != nil {
-		return stream, err
 	}
 	return series.Stream{}, series.Errorf(series.CodeNotFound, "stream %q does not exist", name)
 }

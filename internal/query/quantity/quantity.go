@@ -16,6 +16,8 @@ import (
 
 // Source reads stored streams. *client.Client implements it. The means of its windows may be arithmetic.
 type Source interface {
+	ResolveName(name string) series.Stream
+	MayHaveOwnStatusStreams() bool
 	Describe(context.Context, []series.StreamID) ([]*series.Stream, error)
 	FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error)
 	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]

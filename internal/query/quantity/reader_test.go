@@ -34,9 +34,9 @@ func (s memorySource) Describe(_ context.Context, ids []series.StreamID) ([]*ser
 	return streams, nil
 }
 
-func (s memorySource) FindStreamsWithOwnIDs(context.Context, series.StreamFilter, int) ([]series.Stream, error) {
-	return nil, nil // Describe finds all of its streams.
-}
+func (memorySource) ResolveName(name string) series.Stream { return series.Named(name) }
+
+func (memorySource) MayHaveOwnStatusStreams() bool { return false }
 
 func (s memorySource) Join(_ context.Context, ids []series.StreamID, interval series.Interval, _ time.Duration) iter.Seq2[series.Rows, error] {
 	var times []int64

@@ -27,19 +27,20 @@ func FindOtherPart(name string) string {
 	return ""
 }
 
+func listOtherPartNames(stream series.Stream) []string {
+	if name := FindOtherPart(stream.BaseName()); name != "" {
+		return []string{name}
+	}
+	return nil
+}
+
 // ListOtherPartIDs returns the streams that form rectangular phasors with streams.
 func ListOtherPartIDs(ctx context.Context, source Source, streams []series.Stream) (ids []series.StreamID, _ error) {
 	inputs := make([]*input, len(streams))
 	for index, stream := range streams {
 		inputs[index] = &input{stream: stream}
 	}
-	listNames := func(stream series.Stream) []string {
-		if name := FindOtherPart(stream.Name); name != "" {
-			return []string{name}
-		}
-		return nil
-	}
-	parts, err := findFirstCandidates(ctx, source, inputs, listNames, func(first, second series.Stream) error {
+	parts, err := findRelatedStreams(ctx, source, inputs, listOtherPartNames, func(first, second series.Stream) error {
 		ids = append(ids, first.ID, second.ID)
 		return nil
 	})
@@ -55,7 +56,7 @@ func ListOtherPartIDs(ctx context.Context, source Source, streams []series.Strea
 // It has the name that the collector gives to the magnitude of a polar phasor, and the tags of first.
 func FromRectangularParts(first, second series.Stream) (*Quantity, error) {
 	q := &Quantity{Stream: first}
-	q.Stream.Name = first.Name[:strings.LastIndex(first.Name, ".")] + magnitudeSuffix
+	q.Stream.Name = first.Name[:strings.LastIndex(first.BaseName(), ".")] + magnitudeSuffix
 	firstPart, firstError := q.addScaledInput(first)
 	secondPart, secondError := q.addScaledInput(second)
 	phasor, err := buildRectangular([]term{firstPart, secondPart})

@@ -83,7 +83,7 @@ func isBitField(stream series.Stream) bool {
 	if kind := stream.Tags["kind"]; kind != "" {
 		return slices.Contains([]string{"status", "digital", "boolean", "time_quality"}, kind)
 	}
-	return stream.Tags["unit"] == "" && bitFieldNamePattern.MatchString(path.Base(stream.Name))
+	return stream.Tags["unit"] == "" && bitFieldNamePattern.MatchString(path.Base(stream.BaseName()))
 }
 
 func (r *Resampling) getMaxDistance() int64 {

@@ -2,7 +2,6 @@ package quantity
 
 import (
 	"context"
-	"maps"
 	"math"
 	"path"
 	"slices"
@@ -19,7 +18,7 @@ func listStatusNames(stream series.Stream) []string {
 	if name := stream.Tags["status_stream"]; name != "" {
 		return []string{name}
 	}
-	names := statusname.ListCandidates(stream.Name, stream.Tags["unit"])
+	names := statusname.ListCandidates(stream.BaseName(), stream.Tags["unit"])
 	if hasStatusColumn(stream) {
 		return append(names, getStatusColumnName(stream))
 	}
@@ -27,7 +26,7 @@ func listStatusNames(stream series.Stream) []string {
 }
 
 func getStatusColumnName(stream series.Stream) string {
-	return stream.Name + "/" + stream.Tags[statusname.ColumnTag]
+	return stream.BaseName() + "/" + stream.Tags[statusname.ColumnTag]
 }
 
 // listParentStatusNames returns the names to try if no stream has one of listStatusNames, or if hasStatusColumn is true.
@@ -35,7 +34,7 @@ func listParentStatusNames(stream series.Stream) []string {
 	if hasStatusColumn(stream) {
 		return []string{getStatusColumnName(stream)}
 	}
-	return statusname.ListParentCandidates(stream.Name, stream.Tags["unit"])
+	return statusname.ListParentCandidates(stream.BaseName(), stream.Tags["unit"])
 }
 
 // hasStatusColumn reports whether stream has status words below its name, and no tag that selects its status stream.
@@ -46,7 +45,7 @@ func hasStatusColumn(stream series.Stream) bool {
 // canBeOtherColumn reports whether status, which is beside stream, can be the column of a shorter key or of another table.
 // A signal of the same table has statusname.ColumnTag too.
 func canBeOtherColumn(status, stream series.Stream) bool {
-	return path.Base(status.Name) == stream.Tags[statusname.ColumnTag] && status.Tags[statusname.ColumnTag] == ""
+	return path.Base(status.BaseName()) == stream.Tags[statusname.ColumnTag] && status.Tags[statusname.ColumnTag] == ""
 }
 
 // FindStatusStreams finds the status stream of each input of quantities. It must precede a scan with a StatusMask.
@@ -57,7 +56,7 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 		inputs = append(inputs, q.inputs...)
 	}
 	if err := assignStatusStreams(ctx, source, inputs, refuseDuplicate); err != nil {
-		return err
+		return series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}
 	for _, input := range inputs {
 		// The time quality belongs to a frame, and a status word to one of its stations.
@@ -73,7 +72,7 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 // assignStatusStreams sets the status and the parentStatus of each of inputs that has one.
 func assignStatusStreams(ctx context.Context, source Source, inputs []*input, handleDuplicate duplicateHandler) error {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool { return i.stream.Tags["status_stream"] == statusname.None })
-	statuses, err := findFirstCandidates(ctx, source, inputs, listStatusNames, handleDuplicate)
+	statuses, err := findRelatedStreams(ctx, source, inputs, listStatusNames, handleDuplicate)
 	if err != nil {
 		return err
 	}
@@ -81,9 +80,9 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input, ha
 		input.status = statuses[index]
 	}
 	inputs = slices.DeleteFunc(inputs, func(i *input) bool {
-		return i.hasStatus() && (!hasStatusColumn(i.stream) || i.status.ID == i.stream.ID || i.status.Name == getStatusColumnName(i.stream))
+		return i.hasStatus() && (!hasStatusColumn(i.stream) || i.status.ID == i.stream.ID || i.status.BaseName() == getStatusColumnName(i.stream))
 	})
-	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames, handleDuplicate)
+	statuses, err = findRelatedStreams(ctx, source, inputs, listParentStatusNames, handleDuplicate)
 	for index, status := range statuses {
 		input := inputs[index]
 		input.parentStatus = status
@@ -92,57 +91,6 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input, ha
 		}
 	}
 	return err
-}
-
-// findFirstCandidates returns, for each of inputs, the first stream of listNames that exists, or else the zero value.
-func findFirstCandidates(ctx context.Context, source Source, inputs []*input, listNames func(series.Stream) []string,
-	handleDuplicate duplicateHandler,
-) ([]series.Stream, error) {
-	results := make([]series.Stream, len(inputs))
-	var candidates []series.Stream
-	isListed := map[string]bool{}
-	for _, input := range inputs {
-		for _, name := range listNames(input.stream) {
-			if !isListed[name] {
-				isListed[name], candidates = true, append(candidates, series.Named(name))
-			}
-		}
-	}
-	if len(candidates) == 0 {
-		return results, nil
-	}
-	streams, err := source.Describe(ctx, series.ListIDs(candidates))
-	if err != nil {
-		return nil, err
-	}
-	found := map[string]series.Stream{}
-	for index, stream := range streams {
-		if stream != nil {
-			candidates[index].Tags = stream.Tags
-			found[candidates[index].Name] = candidates[index]
-		}
-	}
-	exists := func(name string) bool { return found[name].ID != series.StreamID{} }
-	missingNames := map[string]bool{}
-	for _, input := range inputs {
-		if names := listNames(input.stream); !slices.ContainsFunc(names, exists) {
-			for _, name := range names {
-				missingNames[name] = true
-			}
-		}
-	}
-	listed, err := searchNames(ctx, source, slices.Collect(maps.Keys(missingNames)), handleDuplicate)
-	if err != nil {
-		return nil, series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
-	}
-	maps.Copy(found, listed)
-	for index, input := range inputs {
-		names := listNames(input.stream)
-		if nameIndex := slices.IndexFunc(names, exists); nameIndex >= 0 {
-			results[index] = found[names[nameIndex]]
-		}
-	}
-	return results, nil
 }
 
 // listStatusStreams returns the distinct status streams of quantities.

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -25,6 +26,7 @@ func (r constantStateReader) ReadState(context.Context) (*cluster.State, error) 
 
 func TestGroupIsAnnouncedAgainAfterACanceledDrain(t *testing.T) {
 	state, objects := cluster.NewState(7, 1), memory.New()
+	state.Settings.FormerNames = formernames.None
 	member := &cluster.Replica{ID: cluster.ReplicaID{Group: "a"}, GroupSize: 1, Address: "host:1", DiskID: 1, Revision: 2, Draining: true}
 	state.Replicas[member.ID], state.Revision = member, 2
 	require.NoError(t, checkpoint.Save(t.Context(), objects, state))

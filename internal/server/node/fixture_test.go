@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -60,6 +61,7 @@ func runWithNodeAtVersion(t *testing.T, version cluster.FormatVersion, test func
 func runWithJournal(t *testing.T, version cluster.FormatVersion, journal *fakeJournal, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		state := cluster.NewState(1, 1)
+		state.Settings.FormerNames = formernames.None
 		state.FormatVersion = version
 		replicaID := cluster.ReplicaID{Group: "a"}
 		state.Replicas[replicaID] = &cluster.Replica{ID: replicaID, GroupSize: 1}

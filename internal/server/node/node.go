@@ -96,6 +96,7 @@ type TreeStore interface {
 	gc.TreeStore
 	databackup.TreeStore
 	OpenStream(ctx context.Context, state tree.RangeState, id series.StreamID) (*tree.Reader, error)
+	ListStreams(ctx context.Context, state tree.RangeState, isMatch func(series.Stream) bool) ([]series.Stream, error)
 	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
 	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
 	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)

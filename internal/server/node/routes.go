@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -37,10 +38,14 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 	defer n.routeWatchCount.Add(-1)
 	limiter := rate.NewLimiter(rate.Every(maxRouteInterval), routeUpdateBurst-1)
 	isHeartbeatDue := true
+	var sentFormerNames formernames.Record
 	for ctx.Err() == nil {
 		state, superseded := n.configStore.Watch()
 		update := diffRoutes(sent, state)
-		if isHeartbeatDue || len(update.Owners) > 0 {
+		if record := state.GetFormerNames(); record != sentFormerNames {
+			update.FormerNames, sentFormerNames = []byte(record), record
+		}
+		if isHeartbeatDue || len(update.Owners) > 0 || len(update.FormerNames) > 0 {
 			if err := send(update); err != nil {
 				return err
 			}

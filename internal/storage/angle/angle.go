@@ -39,7 +39,7 @@ func FindFullTurn(unit string) float64 {
 // of degrees. That has no effect on radians, because no two of them are more than 180 apart.
 func InferFullTurn(stream series.Stream) float64 {
 	unit := stream.Tags["unit"]
-	if unit == "" && (stream.Tags["kind"] == "angle" || namePattern.MatchString(path.Base(stream.Name))) {
+	if unit == "" && (stream.Tags["kind"] == "angle" || namePattern.MatchString(path.Base(stream.BaseName()))) {
 		return DegreesPerTurn
 	}
 	return FindFullTurn(unit)

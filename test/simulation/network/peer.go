@@ -144,6 +144,10 @@ func (r remoteServer) ChangeGroup(ctx context.Context, request *pb.ChangeGroupRe
 	return callNode(ctx, r, peer.Node.ChangeGroup, request)
 }
 
+func (r remoteServer) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error) {
+	return callNode(ctx, r, peer.Node.ListFormerNames, request)
+}
+
 func (r remoteServer) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
 	return callNode(ctx, r, peer.Node.GetPins, request)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/series"
 )
@@ -31,12 +32,15 @@ type boundLayout struct {
 	buffers   *writebuffer.Columns
 	// memoryBytes is the result of measureLayout.
 	memoryBytes int64
+	// formerStreams has the columns for which formernames.IsFormer is true.
+	formerStreams []series.Stream
 
 	// The Sequencer's mutex guards these fields.
-	servedVersion    uint64
-	describedVersion uint64
-	frameCount       int // Not yet added to the load of the ranges.
-	loadTick         int
+	servedVersion      uint64
+	describedVersion   uint64
+	frameCount         int // Not yet added to the load of the ranges.
+	loadTick           int
+	checkedFormerNames formernames.Record
 }
 
 // notOwnerError refuses a write, and names the ranges that the client must hold back.
@@ -82,6 +86,9 @@ func parseLayout(message *pb.Layout, rangeCount int) (*boundLayout, error) {
 			return nil, series.Errorf(series.CodeInvalid, "stream %s is in range %d, not in range %d", stream.ID, expected, column.Range)
 		}
 		column.Stream = column.Stream.Copy()
+		if formernames.IsFormer(stream) {
+			layout.formerStreams = append(layout.formerStreams, column.Stream.ToSeries())
+		}
 		layout.streams = append(layout.streams, column.Stream)
 		layout.ids = append(layout.ids, stream.ID)
 	}
@@ -136,6 +143,9 @@ func (s *Sequencer) waitForAssignments(ctx context.Context, keys []cluster.Range
 
 // checkServed also names the node's other stopped ranges, which later mutations may have. It requires the mutex.
 func (s *Sequencer) checkServed(layout *boundLayout) error {
+	if err := s.checkFormerNames(layout); err != nil {
+		return err
+	}
 	if layout.servedVersion == s.version {
 		return nil
 	}

@@ -185,6 +185,10 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	if err := validateRanges(request.Ranges); err != nil {
 		return nil, err
 	}
+	filter, err := request.ToFilter()
+	if err != nil {
+		return nil, err
+	}
 	words := series.ParseSearch(request.Search)
 	if err := words.Validate(); err != nil {
 		return nil, err
@@ -201,11 +205,10 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	if err := s.lists.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	response := &pb.ListStreamsResponse{SupportsSearch: true}
+	response := &pb.ListStreamsResponse{SupportsSearch: true, SupportsComparisons: true}
 	defer releaseAfterSend(ctx, response, s.lists, 1)
-	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
 	isMatch := func(stream series.Stream) bool {
-		return filter.Matches(stream) && words.Matches(stream) && (!request.OnlyOwnIds || stream.ID != series.IDFromName(stream.Name))
+		return filter.Matches(stream) && words.Matches(stream) && (!request.OnlyOwnIds || stream.ID != series.LiteralID(stream.BaseName()))
 	}
 	byRange := make([][]series.Stream, len(states))
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
@@ -220,6 +223,11 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 		return nil, err
 	}
 	matches := slices.Concat(byRange...)
+	for _, stream := range matches {
+		if err := filter.CheckComparable(stream); err != nil {
+			return nil, err
+		}
+	}
 	response.MatchCount = uint64(len(matches))
 	for _, stream := range series.SortStreams(matches, int(request.Limit)) {
 		response.Streams = append(response.Streams, pb.NewStream(stream))

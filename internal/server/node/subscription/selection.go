@@ -39,7 +39,7 @@ func (s *selection) matches(stream series.Stream) bool {
 // its ID derives from its name, it may also have had other names.
 func (s *selection) mayHaveMatched(deleted series.Stream) bool {
 	deleted.Tags = s.filter.Tags
-	return s.matches(deleted) || (len(s.ids) == 0 && deleted.ID != series.IDFromName(deleted.Name))
+	return s.matches(deleted) || (len(s.ids) == 0 && deleted.HasOwnID())
 }
 
 func (s *selection) dependsOnTags() bool { return len(s.ids) == 0 && len(s.filter.Tags) > 0 }

@@ -1,0 +1,248 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// listingTimeout is the time for which a call waits for the nodes to list the former names after a finalization.
+	listingTimeout      = 10 * time.Second
+	maxVerifiedNames    = 100_000
+	keyedStreamsVersion = 8
+)
+
+// ResolveName returns the stream that name identifies, without any I/O. That is series.Named(name), unless
+// a release up to 0.4.0 has stored a stream called name, which then keeps its ID. Until the cluster has format
+// version 5, every name with a placement key is taken for one of those.
+func (c *Client) ResolveName(name string) series.Stream {
+	stream := series.Named(name)
+	if series.IsPlainName(name) {
+		return stream
+	}
+	record := c.routes.getTable().formerNames
+	if _, _, hasID := series.CutIDSuffix(name); record.Contains(stream.ID) || !hasID && record.GetPhase() != formernames.Listed {
+		stream.ID = series.LiteralID(name)
+	}
+	return stream
+}
+
+// ResolveNames is ResolveName for each of names. But until the cluster has listed the names that a release
+// up to 0.4.0 has stored, it asks whether each one with a placement key or the suffix @UUID is among them.
+func (c *Client) ResolveNames(ctx context.Context, names []string) ([]series.Stream, error) {
+	phase := c.routes.getTable().formerNames.GetPhase()
+	streams := make([]series.Stream, len(names))
+	var indexes []int
+	var literalIDs []series.StreamID
+	for index, name := range names {
+		_, _, hasID := series.CutIDSuffix(name)
+		if phase == formernames.Listed || phase == formernames.TooMany && !hasID || series.IsPlainName(name) {
+			streams[index] = c.ResolveName(name)
+			continue
+		}
+		streams[index], indexes, literalIDs = series.Named(name), append(indexes, index), append(literalIDs, series.LiteralID(name))
+	}
+	stored, err := c.describeStored(ctx, literalIDs)
+	for position, stream := range stored {
+		if stream != nil {
+			streams[indexes[position]].ID = stream.ID
+		}
+	}
+	return streams, err
+}
+
+// MayHaveOwnStatusStreams reports whether a release up to 0.4.0 may have stored a status stream with an ID of its own.
+func (c *Client) MayHaveOwnStatusStreams() bool {
+	return c.routes.getTable().formerNames.MayHave(formernames.OwnStatusStreams)
+}
+
+// MayHaveInfluxOrganizations reports whether a release up to 0.4.0 may have stored a stream of an InfluxDB organization.
+func (c *Client) MayHaveInfluxOrganizations() bool {
+	return c.routes.getTable().formerNames.MayHave(formernames.InfluxOrganizations)
+}
+
+// SupportsPlacementKeys reports whether new streams can have names of the forms KEY::REST and NAME@UUID. That needs format version 5.
+func (c *Client) SupportsPlacementKeys() bool {
+	return c.routes.getTable().formerNames.GetPhase() == formernames.Listed
+}
+
+// checkReadIDs fails for an unknown ID whose name may be that of a stream of release 0.4.0, which would otherwise seem empty.
+func (c *Client) checkReadIDs(ctx context.Context, ids []series.StreamID) error {
+	record := c.routes.getTable().formerNames
+	isListed := record.GetPhase() == formernames.Listed
+	if isListed && record.CountNames() == 0 {
+		return nil
+	}
+	doubtful := slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool {
+		return !record.Contains(id) && (isListed || id.Version() != keyedStreamsVersion)
+	})
+	stored, err := c.describeStored(ctx, doubtful)
+	index := slices.Index(stored, nil)
+	switch {
+	case index < 0:
+		return err
+	case record.GetPhase() < formernames.Listed:
+		return formernames.NewPendingError(doubtful[index].String())
+	default:
+		return series.Errorf(series.CodeNotFound, "stream %s does not exist, but release 0.4.0 has stored one with its name and another ID; "+
+			"list the streams, and use the name NAME@UUID", doubtful[index])
+	}
+}
+
+// verifiedNames has the names whose streams are known to exist, with their IDs. It is safe for concurrent use.
+type verifiedNames struct {
+	mutex sync.Mutex
+	ids   map[string]series.StreamID
+}
+
+func (v *verifiedNames) findID(name string) (series.StreamID, bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	id, exists := v.ids[name]
+	return id, exists
+}
+
+func (v *verifiedNames) addStream(stream series.Stream) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.ids == nil || len(v.ids) == maxVerifiedNames {
+		v.ids = map[string]series.StreamID{}
+	}
+	v.ids[stream.Name] = stream.ID
+}
+
+// waitForListing returns the former names of the cluster, if possible after the phase formernames.Listing.
+func (c *Client) waitForListing(ctx context.Context) formernames.Record {
+	table := c.routes.getTable()
+	if table.formerNames != formernames.InProgress {
+		return table.formerNames
+	}
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	for ; table.formerNames == formernames.InProgress && ctx.Err() == nil; table = c.routes.getTable() {
+		select {
+		case <-table.superseded:
+		case <-ctx.Done():
+		}
+	}
+	return table.formerNames
+}
+
+func hasPlainNames(streams []series.Stream) bool {
+	return !slices.ContainsFunc(streams, func(stream series.Stream) bool { return !series.IsPlainName(stream.Name) })
+}
+
+// resolveWrittenStreams returns streams with the IDs that their names have in this cluster, and does not modify its argument.
+// It reads metadata only for a name of the form NAME@UUID, and for a placement key before format version 5.
+func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Stream) ([]series.Stream, error) {
+	if hasPlainNames(streams) {
+		return streams, nil
+	}
+	record := c.waitForListing(ctx)
+	streams = slices.Clone(streams)
+	var unverified []*series.Stream
+	for index := range streams {
+		stream := &streams[index]
+		_, suffixID, hasID := series.CutIDSuffix(stream.Name)
+		switch {
+		case series.IsPlainName(stream.Name):
+		case formernames.IsFormer(*stream):
+			if err := record.CheckLiteralWrite(*stream); err != nil {
+				return nil, err
+			}
+		case record.Contains(stream.ID) && stream.ID == series.IDFromName(stream.Name):
+			stream.ID = series.LiteralID(stream.Name)
+		case hasID && stream.ID == suffixID, record.GetPhase() != formernames.Listed && stream.ID == series.IDFromName(stream.Name):
+			if id, isVerified := c.verifiedNames.findID(stream.Name); isVerified {
+				stream.ID = id
+			} else {
+				unverified = append(unverified, stream)
+			}
+		}
+	}
+	if err := c.verifyNames(ctx, record.GetPhase(), unverified); err != nil {
+		return nil, err
+	}
+	for index, stream := range streams {
+		streams[index] = shortenName(stream)
+	}
+	return streams, nil
+}
+
+// shortenName removes the suffix @UUID from a name that is too long for a node with it.
+func shortenName(stream series.Stream) series.Stream {
+	if len(stream.Name) > series.MaxNameBytes {
+		stream.Name = stream.BaseName()
+	}
+	return stream
+}
+
+// verifyNames gives each of streams the ID of the stream with its former name, if that exists. It refuses a name such
+// as "b@UUID" if the stream with that UUID is called "a", because the points of two signals would replace each other.
+func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, streams []*series.Stream) error {
+	var ids []series.StreamID
+	for _, stream := range streams {
+		ids = append(ids, stream.ID)
+	}
+	for _, stream := range streams {
+		if phase != formernames.Listed {
+			ids = append(ids, series.LiteralID(stream.Name))
+		}
+	}
+	stored, err := c.WithSnapshot(series.Snapshot{}).describeStored(ctx, ids)
+	if series.HasCode(err, series.CodeForbidden) {
+		stored = make([]*series.Stream, len(ids))
+	} else if err != nil {
+		return err
+	}
+	baseNames := map[series.StreamID]string{}
+	for index, stream := range streams {
+		switch derived := stored[index]; {
+		case phase != formernames.Listed && stored[len(streams)+index] != nil, phase == formernames.TooMany && derived == nil:
+			stream.ID = series.LiteralID(stream.Name)
+			c.verifiedNames.addStream(*stream)
+		case derived != nil && derived.BaseName() == stream.BaseName():
+			c.verifiedNames.addStream(*stream)
+		case derived != nil:
+			return newSharedIDError(*stream, derived.BaseName())
+		case phase != formernames.Listed:
+			return formernames.NewPendingError(stream.Name)
+		default:
+			if other, exists := baseNames[stream.ID]; exists && other != stream.BaseName() {
+				return newSharedIDError(*stream, other)
+			}
+			baseNames[stream.ID] = stream.BaseName()
+		}
+	}
+	return nil
+}
+
+func newSharedIDError(stream series.Stream, otherName string) error {
+	return series.Errorf(series.CodeInvalid, "the name %q identifies the stream with the ID %s, which is called %q; "+
+		"for another stream, use a name that does not end in @UUID", stream.Name, stream.ID, otherName)
+}
+
+// resolveRuns is resolveWrittenStreams for the streams of runs.
+func (c *Client) resolveRuns(ctx context.Context, runs []Run) ([]Run, error) {
+	if !slices.ContainsFunc(runs, func(run Run) bool { return !series.IsPlainName(run.Stream.Name) }) {
+		return runs, nil
+	}
+	streams := make([]series.Stream, len(runs))
+	for index, run := range runs {
+		streams[index] = run.Stream
+	}
+	streams, err := c.resolveWrittenStreams(ctx, streams)
+	if err != nil {
+		return nil, err
+	}
+	runs = slices.Clone(runs)
+	for index := range runs {
+		runs[index].Stream = streams[index]
+	}
+	return runs, nil
+}

@@ -1,0 +1,23 @@
+package cluster
+
+import "github.com/phasordb/phasordb/internal/platform/formernames"
+
+// GetFormerNames returns the record by which nodes and clients resolve names in s.
+func (s *State) GetFormerNames() formernames.Record {
+	if s.Settings.FormerNames == "" && s.Permits(FormatVersion5) {
+		return formernames.InProgress
+	}
+	return s.Settings.FormerNames
+}
+
+// SetFormerNames ends the phase formernames.Listing. It has no effect in another phase.
+func SetFormerNames(record formernames.Record) Decision {
+	return func(state *State) ([]Step, error) {
+		if state.GetFormerNames() != formernames.InProgress {
+			return nil, nil
+		}
+		next := state.Settings
+		next.FormerNames = record
+		return []Step{{Settings: &next}}, nil
+	}
+}

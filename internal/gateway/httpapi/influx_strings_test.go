@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestOpenStrings(t *testing.T) {
+	parse := func(t *testing.T, middle string) (times []int64, err error) {
+		sections, err := splitSections([]byte("\ufeffm f=1 1\n"+middle+"\nm f=2 2\r\n"), influxBucket{})
+		require.NoError(t, err)
+		runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections(sections)
+		for _, run := range runs {
+			times = append(times, run.Points.Times...)
+		}
+		return times, err
+	}
+	t.Run("Ambiguous", func(t *testing.T) {
+		for _, middle := range []string{
+			`e path="C:\records\" 1`, `e note="open 1`, `e note="open\`, `e a="closed",b="open`, `e,size=5" note="open`,
+			"e note=\"open\nm f=9 9\ne note=\"", "e note=\"text\nm f=9 9\n\" 1", "e,host= note=\"text\nm,site=Ōhau f=9 9\n\" 1",
+			"e note=\"text\n  m\\ n f\\ g=9\n\" 1", "e note=\"text\nmore\",other=\"open", "e note=\"open 1\ne note=\"closed\" 2",
+		} {
+			times, err := parse(t, middle)
+			require.True(t, series.HasCode(err, series.CodeInvalid), middle)
+			require.ErrorContains(t, err, "starts in line 2", middle)
+			require.Empty(t, times, middle)
+		}
+	})
+	t.Run("Unambiguous", func(t *testing.T) {
+		for _, middle := range []string{
+			`# a="b`, `e,a="b note="closed"`, `e note="a\"b\\" 1`, `e note="m f=9\nm f=9" 1`, "e note=\"a stack trace\nof three\nlines\" 1",
+		} {
+			times, err := parse(t, middle)
+			require.NoError(t, err, middle)
+			require.Equal(t, []int64{1, 2}, times, middle)
+		}
+	})
+}
+
+func TestFieldThatCannotBeStoredLeavesTheOthersOfItsLine(t *testing.T) {
+	lines := "m f=1,s=\"caf\xe9\" 1\nm n=18446744073709551615i,f=2 2\nm f=3,x=1e999 3\nm f=9,n=1.5i 4\n"
+	parser := newLineParser(1, time.Now(), new(writeMeter))
+	runs, err := parser.parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	require.Equal(t, []int64{1, 2, 3}, runs[0].Points.Times)
+	require.Equal(t, 4, parser.droppedCount)
+}
+
+func TestQuotedTagValueAfterTwoBackslashesIsNoString(t *testing.T) {
+	lines := `m,path=C:\\ a,site="Ōhau" f=1 1`
+	runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"path": `C:\ a`, "site": `"Ōhau"`}, runs[0].Stream.Tags)
+}

@@ -1,0 +1,140 @@
+//go:build e2e
+
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestNames(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 2})
+	for name, test := range map[string]func(*testing.T, *testServer){
+		"OwnID": testCanonicalNames, "SharedSuffix": testSharedSuffix, "Paging": testPagingOfOwnIDs, "PlacementKey": testPlacementKeys,
+		"TagComparisons": testTagComparisons,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, s) })
+	}
+}
+
+func (s *testServer) writeWithOwnID(t *testing.T, name string) (canonicalName string) {
+	id := uuid.New()
+	s.requireStatus(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":%q,"id":%q,"times":[1,2],"values":[1,2]}]}`, name, id), http.StatusOK)
+	return name + "@" + id.String()
+}
+
+// listNames also requires that each name resolves to the ID of its stream.
+func (s *testServer) listNames(t *testing.T, query string) (names []string) {
+	var reply struct{ Streams []series.Stream }
+	require.NoError(t, json.Unmarshal([]byte(s.requireStatus(t, "GET /v1/streams?"+query, "", http.StatusOK)), &reply))
+	for _, stream := range reply.Streams {
+		require.Equal(t, stream.ID, series.IDFromName(stream.Name), stream.Name)
+		names = append(names, stream.Name)
+	}
+	return names
+}
+
+func testCanonicalNames(t *testing.T, s *testServer) {
+	name := s.writeWithOwnID(t, "own/a")
+	subscription, err := s.client.Subscribe(t.Context(), client.SubscribeOptions{IDs: []series.StreamID{series.IDFromName(name)}})
+	require.NoError(t, err)
+	defer subscription.Close()
+	s.writeStream(t, "own/a", "", "2", "9")
+	s.writeStream(t, name, "", "3", "3")
+	require.ElementsMatch(t, []string{"own/a", name}, s.listNames(t, "prefix=own/"))
+	for _, filter := range []string{"prefix=", "contains=", "search=", "stream="} {
+		require.Equal(t, []string{name}, s.listNames(t, filter+name), filter)
+	}
+	s.expectRows(t, map[string]string{"raw?stream=" + name: "1,1 2,2 3,3", "raw?stream=own/a": "2,9"})
+	var batch series.ChangeBatch
+	for len(batch.Changes) == 0 {
+		batch, err = subscription.Next(t.Context())
+		require.NoError(t, err)
+	}
+	require.Equal(t, name, batch.Changes[0].Streams[0].Name)
+
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"own"}`, http.StatusOK)
+	s.requireStatus(t, "DELETE /v1/streams?stream="+name, "", http.StatusOK)
+	require.Equal(t, []string{"own/a"}, s.listNames(t, "prefix=own/"))
+	for _, query := range []string{"changes?since=own&stream=" + name, "changes?since=own&prefix=own/", "deletions?stream=" + name} {
+		require.Contains(t, s.requireStatus(t, "GET /v1/"+query, "", http.StatusOK), name, query)
+	}
+	require.Contains(t, s.requireStatus(t, "GET /v1/audit?stream="+name, "", http.StatusOK), "delete_stream")
+	s.requireStatus(t, "POST /v1/deletions/undo?stream="+name, "", http.StatusOK)
+	s.expectRows(t, map[string]string{"raw?stream=" + name: "1,1 2,2 3,3"})
+
+	longest := s.writeWithOwnID(t, strings.Repeat("n", series.MaxNameBytes))
+	s.writeStream(t, longest, "", "3", "3")
+	s.requireStatus(t, "PATCH /v1/streams?stream="+longest, `{"tags":{"k":"v"}}`, http.StatusOK)
+	s.expectRows(t, map[string]string{"raw?stream=" + longest: "1,1 2,2 3,3"})
+}
+
+func testSharedSuffix(t *testing.T, s *testServer) {
+	suffix := "@" + uuid.NewString()
+	formatRun := func(name string) string { return fmt.Sprintf(`{"name":%q,"times":[1],"values":[9]}`, name+suffix) }
+	reply := s.requireStatus(t, "POST /v1/write", `{"streams":[`+formatRun("temperature")+","+formatRun("humidity")+`]}`, http.StatusBadRequest)
+	require.Contains(t, reply, "does not end in @UUID")
+	s.writeStream(t, "temperature"+suffix, "", "1", "20")
+	s.requireStatus(t, "POST /v1/write", `{"streams":[`+formatRun("humidity")+`]}`, http.StatusBadRequest)
+	s.requireStatus(t, "DELETE /v1/streams?stream=humidity"+suffix, "", http.StatusBadRequest)
+	s.expectRows(t, map[string]string{"raw?stream=temperature" + suffix: "1,20"})
+}
+
+func testPagingOfOwnIDs(t *testing.T, s *testServer) {
+	expected := []string{"page/a", "page/a/b", s.writeWithOwnID(t, "page/a"), s.writeWithOwnID(t, "page/a"), s.writeWithOwnID(t, "page/a/b")}
+	s.writeStream(t, "page/a", "", "1", "1")
+	s.writeStream(t, "page/a/b", "", "1", "1")
+	var actual []string
+	for page := s.listNames(t, "prefix=page/&limit=1"); len(page) > 0; page = s.listNames(t, "prefix=page/&limit=1&after="+page[0]) {
+		actual = append(actual, page...)
+	}
+	require.ElementsMatch(t, expected, actual)
+}
+
+func testPlacementKeys(t *testing.T, s *testServer) {
+	s.writeStream(t, "north::pmu1/V", "", "1,2", "100,0")
+	s.writeStream(t, "north::pmu1/status", "", "1,2", "0,32768")
+	s.writeStream(t, "pmu2::V", "", "1,2", "0,100")
+	s.writeStream(t, "pmu2::status", "", "1,2", "32768,0")
+	require.Equal(t, []string{"north::pmu1/V", "north::pmu1/status"}, s.listNames(t, "prefix=north::"))
+	s.expectRows(t, map[string]string{`raw?quantity="north::pmu1/V"`: "1,100", `raw?quantity="pmu2::V"`: "2,100", "raw?stream=north::unknown": ""})
+	literal := fmt.Sprintf(`{"streams":[{"name":"pmu2::V","id":%q,"times":[1],"values":[1]}]}`, series.LiteralID("pmu2::V"))
+	require.Contains(t, s.requireStatus(t, "POST /v1/write", literal, http.StatusServiceUnavailable), "as release 0.4.0 did")
+}
+
+func testTagComparisons(t *testing.T, s *testServer) {
+	for name, level := range map[string]string{"a": "69", "b": "230.0", "c": "1e3", "d": "unknown"} {
+		s.writeStream(t, "kv/"+name, `"kv":"`+level+`"`, "1", "1")
+	}
+	s.writeStream(t, "kv/e", "", "1", "1")
+	for condition, expected := range map[string]string{
+		"kv>=230": "b c", "kv > 230": "c", "kv<230": "a", "kv<=230": "a b", "kv!=230": "a c d", "kv!=unknown": "a b c", "kv=69": "a",
+	} {
+		actual := strings.Join(s.listNames(t, "prefix=kv/&tag="+url.QueryEscape(condition)), " ")
+		require.Equal(t, expected, strings.ReplaceAll(actual, "kv/", ""), condition)
+	}
+	const between = "prefix=kv/&tag=kv>69&tag=kv<1000"
+	s.expectRows(t, map[string]string{"latest?" + between: "kv/b,1,1"})
+	s.expectReply(t, "PATCH /v1/streams?"+between, `{"tags":{"level":"high"}}`, `{"stream_count":1}`)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"high","prefix":"kv/","tags":{"kv>":"230"}}`, http.StatusOK)
+	require.Equal(t, []string{"kv/b", "kv/c"}, s.listNames(t, "snapshot=high"))
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"none","prefix":"kv/","tags":{"kv>":"2000"}}`, http.StatusNotFound)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"whole"}`, http.StatusOK)
+	s.writeStream(t, "kv/f", `"kv":"400 kV"`, "1", "1")
+	s.expectRefusals(t, map[string]string{
+		"streams?tag=kv>=high": "needs a decimal number", "streams?tag=kv=>230": "one of the operators", "streams?tag=>3": "expected a key",
+		"streams?tag=kv>=230": `kv/f\" has the value`, "subscribe?tag=kv>=230": "cannot select by a comparison",
+		"changes?since=whole&prefix=kv/a&tag=kv>=230": "cannot be selected by a comparison",
+	})
+}

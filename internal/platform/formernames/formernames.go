@@ -1,0 +1,146 @@
+// Package formernames records the stream names that a release up to 0.4.0 stored, and that now have a syntax:
+// KEY::REST and NAME@UUID. Those releases gave them their series.LiteralID, and they keep it.
+//
+// Invariant: a cluster stores one Record, once, after which no such stream is created. So a client
+// resolves names from its copy of the Record, and a name never has both a literal and a derived stream.
+package formernames
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// Phase is the progress of a cluster's upgrade to format version 5. It only increases.
+type Phase byte
+
+// The phases.
+const (
+	// Unfinalized clusters can still get literal streams, and so have no derived ones.
+	Unfinalized Phase = iota
+	// Listing clusters get neither kind while a node builds the Record.
+	Listing
+	// Listed clusters know each of their former names.
+	Listed
+	// TooMany clusters had more than MaxNameCount former names. They have no placement keys.
+	TooMany
+)
+
+const (
+	// MaxNameCount bounds a Record, which every client receives, to 256 KiB.
+	MaxNameCount     = 1 << 15
+	headerBytes      = 2
+	fingerprintBytes = 8
+)
+
+// Record is the encoding that docs/internals/formats/checkpoint.md specifies. The zero value is Unfinalized.
+type Record string
+
+// The records that have no names.
+const (
+	// InProgress is sent to clients, and is never stored.
+	InProgress = Record(rune(Listing)) + "\x00"
+	// None belongs to a cluster that was created at format version 5 or later.
+	None = Record(rune(Listed)) + "\x00"
+)
+
+// IsFormer reports whether stream has the ID that a release up to 0.4.0 derives from its name, and a later one does not.
+func IsFormer(stream series.Stream) bool {
+	return stream.ID.Version() == 5 && !series.IsPlainName(stream.Name) && stream.ID == series.LiteralID(stream.Name)
+}
+
+// Features is a set of the kinds of streams whose names a release up to 0.4.0 treated differently.
+type Features byte
+
+// The features.
+const (
+	// OwnStatusStreams have IDs of their own, and names by which they were found as the status streams of any others.
+	OwnStatusStreams Features = 1 << iota
+	// InfluxOrganizations have OrganizationTag, and no organization in their names.
+	InfluxOrganizations
+)
+
+// OrganizationTag records the InfluxDB organization that has created a stream.
+const OrganizationTag = "influx_org"
+
+// FindFeatures takes a stream that a release up to 0.4.0 has stored.
+func FindFeatures(stream series.Stream) (features Features) {
+	lastPart := stream.Name[strings.LastIndexByte(stream.Name, '/')+1:]
+	if strings.Contains(strings.ToLower(lastPart), "stat") && stream.ID != series.LiteralID(stream.Name) {
+		features |= OwnStatusStreams
+	}
+	if stream.Tags[OrganizationTag] != "" && !strings.HasPrefix(stream.Name, "org=") {
+		features |= InfluxOrganizations
+	}
+	return features
+}
+
+// ComputeFingerprint takes the result of series.IDFromName for a former name.
+func ComputeFingerprint(derivedID series.StreamID) uint64 { return xxhash.Sum64(derivedID[:]) }
+
+// NewRecord returns the record of a whole cluster. fingerprints are those of the former names. As space permits, it adds those
+// of the plain names of streams with IDs of their own, so that a query by such a name fails instead of returning no points.
+func NewRecord(fingerprints, ownIDFingerprints []uint64, features Features) Record {
+	encoded := []byte{byte(Listed), byte(features)}
+	if len(fingerprints) > MaxNameCount {
+		encoded[0], fingerprints = byte(TooMany), nil
+	}
+	fingerprints = slices.Concat(fingerprints, ownIDFingerprints[:min(len(ownIDFingerprints), MaxNameCount-len(fingerprints))])
+	slices.Sort(fingerprints)
+	for _, fingerprint := range fingerprints {
+		encoded = binary.BigEndian.AppendUint64(encoded, fingerprint)
+	}
+	return Record(encoded)
+}
+
+// GetPhase returns the phase of the cluster.
+func (r Record) GetPhase() Phase {
+	if len(r) < headerBytes {
+		return Unfinalized
+	}
+	return Phase(r[0])
+}
+
+// CountNames returns the number of listed names.
+func (r Record) CountNames() int { return max(len(r)-headerBytes, 0) / fingerprintBytes }
+
+// Contains reports whether derivedID is the result of series.IDFromName for a listed name.
+func (r Record) Contains(derivedID series.StreamID) bool {
+	if r.CountNames() == 0 {
+		return false
+	}
+	expected := string(binary.BigEndian.AppendUint64(nil, ComputeFingerprint(derivedID)))
+	_, isFound := sort.Find(r.CountNames(), func(index int) int {
+		return strings.Compare(expected, string(r[headerBytes+index*fingerprintBytes:][:fingerprintBytes]))
+	})
+	return isFound
+}
+
+// MayHave reports whether a stream from before format version 5 can have one of features.
+func (r Record) MayHave(features Features) bool {
+	return r.GetPhase() < Listed || Features(r[1])&features != 0
+}
+
+// CheckLiteralWrite takes a stream for which IsFormer is true, and fails if a mutation could create a second stream with its name.
+// The error is retryable, because a client of 0.4.0 would otherwise discard its other writes to the node.
+func (r Record) CheckLiteralWrite(stream series.Stream) error {
+	switch phase := r.GetPhase(); {
+	case phase == Listing:
+		return NewPendingError(stream.Name)
+	case phase == Listed && !r.Contains(series.IDFromName(stream.Name)):
+		return series.Errorf(series.CodeUnavailable, "stream %q has the ID %s, but the client has derived %s as release 0.4.0 did; upgrade the client",
+			stream.Name, series.IDFromName(stream.Name), stream.ID)
+	}
+	return nil
+}
+
+// NewPendingError refuses the name or the ID of a stream that can exist only after the phase Listing.
+func NewPendingError(stream string) error {
+	return series.Errorf(series.CodeUnavailable,
+		"stream %q: a new name with a placement key (KEY::REST) or the suffix @UUID needs format version 5; retry after phasordb finalize", stream)
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/retry"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	formerNamesCallTimeout     = time.Minute
+	maxConcurrentFormerListing = 16
+)
+
+var formerNamesBackoff = retry.Backoff{Initial: 20 * time.Millisecond, Max: 5 * time.Second}
+
+// recordFormerNames stores the cluster's formernames.Record after the finalization of format version 5, if inc has the oldest open journal.
+func (n *Node) recordFormerNames(inc *incarnation) {
+	for failureCount := 1; ; failureCount++ {
+		state, err := n.configStore.WaitUntil(inc.ctx, func(state *cluster.State) bool {
+			phase := state.GetFormerNames().GetPhase()
+			return phase > formernames.Listing || phase == formernames.Listing && state.IsOldestOpen(inc.journal.ID)
+		})
+		if err != nil || state.GetFormerNames() != formernames.InProgress {
+			return
+		}
+		record, err := n.collectFormerNames(inc.ctx, state)
+		if err == nil {
+			_, err = n.configStore.Update(inc.ctx, cluster.SetFormerNames(record))
+		}
+		if err == nil {
+			slog.Info("recorded the names with :: or @UUID that keep their IDs", "name_count", record.CountNames(),
+				"supports_placement_keys", record.GetPhase() == formernames.Listed)
+			return
+		}
+		slog.Warn("cannot list the stored names, so new names with :: or @UUID are refused; retrying", "error", err)
+		if !formerNamesBackoff.Wait(inc.ctx, n.scheduler, failureCount) {
+			return
+		}
+	}
+}
+
+// collectFormerNames asks the owner of each range in state.
+func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (formernames.Record, error) {
+	rangesByOwner := map[cluster.JournalID][]uint32{}
+	for _, r := range state.Ranges {
+		if r.Owner == 0 {
+			return "", series.Errorf(series.CodeUnavailable, "range %d has no owner", r.Index)
+		}
+		rangesByOwner[r.Owner] = append(rangesByOwner[r.Owner], r.Index)
+	}
+	owners := slices.Sorted(maps.Keys(rangesByOwner))
+	var mutex sync.Mutex
+	var fingerprints, ownIDFingerprints []uint64
+	var features formernames.Features
+	err := n.scheduler.ForEach(ctx, len(owners), maxConcurrentFormerListing, func(ctx context.Context, index int) error {
+		for ranges := range slices.Chunk(rangesByOwner[owners[index]], pb.MaxQueryTargets) {
+			callContext, cancel := n.scheduler.WithTimeout(ctx, formerNamesCallTimeout)
+			response, err := n.network.Node(state.Journals[owners[index]].Address).ListFormerNames(callContext, &pb.ListFormerNamesRequest{Ranges: ranges})
+			if cancel(); err != nil {
+				return err
+			}
+			mutex.Lock()
+			fingerprints = append(fingerprints, response.Fingerprints...)
+			ownIDFingerprints = append(ownIDFingerprints, response.OwnIdFingerprints...)
+			features |= formernames.Features(response.Features)
+			mutex.Unlock()
+		}
+		return nil
+	})
+	return formernames.NewRecord(fingerprints, ownIDFingerprints, features), err
+}
+
+// ListFormerNames implements peer.Node.
+func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error) {
+	if count := len(request.Ranges); count == 0 || count > pb.MaxQueryTargets {
+		return nil, series.Errorf(series.CodeInvalid, "request has %d ranges, expected 1 to %d", count, pb.MaxQueryTargets)
+	}
+	// From this state on, the sequencer accepts no new former name. Those that it has accepted may not be committed yet.
+	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion5) }); err != nil {
+		return nil, err
+	}
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if err := inc.sequencer.WaitForAcceptedWrites(ctx); err != nil {
+		return nil, err
+	}
+	states, release, err := inc.views.Open(ctx, request.Ranges, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	response := new(pb.ListFormerNamesResponse)
+	for _, state := range states {
+		streams, err := n.trees.ListStreams(ctx, state, func(stream series.Stream) bool {
+			return stream.HasOwnID() || formernames.FindFeatures(stream) != 0
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, stream := range streams {
+			response.Features |= uint32(formernames.FindFeatures(stream))
+			fingerprint := formernames.ComputeFingerprint(series.IDFromName(stream.Name))
+			if formernames.IsFormer(stream) && len(response.Fingerprints) <= formernames.MaxNameCount {
+				response.Fingerprints = append(response.Fingerprints, fingerprint)
+			} else if series.IsPlainName(stream.Name) && stream.HasOwnID() && len(response.OwnIdFingerprints) < formernames.MaxNameCount {
+				response.OwnIdFingerprints = append(response.OwnIdFingerprints, fingerprint)
+			}
+		}
+	}
+	return response, nil
+}
