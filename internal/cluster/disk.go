@@ -51,7 +51,7 @@ func (r Registration) Decide(state *State) ([]Step, error) {
 		return []Step{{Replica: &Replica{ID: r.ID, GroupSize: r.GroupSize, Address: r.Address, DiskID: diskID}}}, nil
 	}
 	steps, err := r.changeMember(state, current)
-	if len(steps) > 0 && current.Address != r.Address && state.Permits(FormatVersion4) {
+	if len(steps) > 0 && current.Address != r.Address {
 		steps[0].Replica.HasNewAddress = true
 	}
 	return steps, err

@@ -12,7 +12,7 @@ const startNonceBits = 32
 // ErrCloned means that two processes have the same disk ID and the same address.
 var ErrCloned = errors.New("another process runs with a copy of this disk")
 
-// AnnounceProcess is AnnounceStart that also gives the starting process a start token, from format version 4 on. nonce must be random.
+// AnnounceProcess is AnnounceStart that also gives the starting process a start token. nonce must be random.
 //
 // Invariant: each start of a member has a higher token than the earlier ones of its generation, and a process serves only
 // while it knows of no higher one. Two clones of a disk therefore take turns only through a start, after which each abstains.
@@ -20,7 +20,7 @@ func AnnounceProcess(id ReplicaID, diskID uint64, loaded *State, nonce uint32) D
 	loadedToken := cmp.Or(loaded.Replicas[id], &Replica{}).StartToken
 	return func(state *State) ([]Step, error) {
 		steps, err := AnnounceStart(id, diskID, loaded)(state)
-		if err != nil || !state.Permits(FormatVersion4) {
+		if err != nil {
 			return steps, err
 		}
 		next := *state.Replicas[id]

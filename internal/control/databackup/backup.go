@@ -264,15 +264,7 @@ func (r *run) copySnapshot(ctx context.Context, id series.SnapshotID, bases [][]
 	err = r.CallOwners(ctx, slices.Clone(changed), func(ctx context.Context, owner peer.Node, indexes []uint32) error {
 		return r.countCopies(owner.CopyRanges(ctx, makeRequest(indexes)))
 	})
-	if err != nil || r.next.Permits(cluster.FormatVersion3) {
-		return roots, err
-	}
-	// An owner can still run the second release, which does not copy the objects of undo logs.
-	withUndoLogs := slices.DeleteFunc(changed, func(index uint32) bool { return !tree.HasDeletionsBefore(roots[index], series.EndOfTime) })
-	if len(withUndoLogs) == 0 {
-		return roots, nil
-	}
-	return roots, r.countCopies(r.CopyRanges(ctx, makeRequest(withUndoLogs)))
+	return roots, err
 }
 
 func (r *run) countCopies(response *pb.CopyRangesResponse, err error) error {

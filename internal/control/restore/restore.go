@@ -342,9 +342,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	if r.replaced != nil {
 		state.FormatVersion = max(state.FormatVersion, r.replaced.FormatVersion)
 	}
-	if state.Permits(cluster.FormatVersion2) { // The first release does not keep unknown fields.
-		state.GenerationID = uint64(placeholder)
-	}
+	state.GenerationID = uint64(placeholder)
 	r.result.DisabledRetention = 0
 	if len(risks) > 0 {
 		r.result.DisabledRetention = cmp.Or(base.Settings.Retention, r.unreported.retention)

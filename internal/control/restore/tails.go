@@ -22,7 +22,7 @@ func (r *restorer) copyTails(ctx context.Context, answers []answer, restoreID ui
 			continue // It counts as a lost disk until it has every record.
 		}
 		missing[index] = listMissingTails(r.result.State, disks, target.ID)
-		if len(missing[index]) > 0 && r.result.State.Permits(cluster.FormatVersion4) {
+		if len(missing[index]) > 0 {
 			r.result.State.Replicas[target.ID] = target.OutdateCopies()
 		}
 	}

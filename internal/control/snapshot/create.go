@@ -59,9 +59,6 @@ func (s *Service) createSnapshot(
 	if err == nil && !record.IsComplete() {
 		record, err = s.completeCreation(ctx, begun.Snapshot, selection, request.AllowsMissingStreams)
 	}
-	if err == nil && !series.IsBackupSnapshotName(request.Name) {
-		err = s.makeRollbackDetectable(ctx)
-	}
 	if err == nil {
 		err = s.SaveCheckpoint(ctx, s.ConfigStore.Snapshot())
 	}

@@ -138,20 +138,17 @@ func TestWriteTokenLeavesSnapshotsToAdministrators(t *testing.T) {
 }
 
 func TestOnlyABackupCapturesTheUndoLogs(t *testing.T) {
-	for _, version := range []cluster.FormatVersion{cluster.FormatVersion2, cluster.FormatVersion3, cluster.FormatVersion4} {
-		c := newFakeCluster()
-		c.state.FormatVersion = version
-		var keepsUndoLogs atomic.Bool
-		c.beforeCapture = func(_ context.Context, _ string, request *pb.CaptureRangesRequest) error {
-			keepsUndoLogs.Store(request.KeepsUndoLogs)
-			return nil
-		}
-		c.createSnapshot(t, "running-data-backup-2024")
-		require.False(t, keepsUndoLogs.Load())
-		_, err := c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 1)
-		require.NoError(t, err)
-		require.True(t, keepsUndoLogs.Load(), "version=%d", version)
+	c := newFakeCluster()
+	var keepsUndoLogs atomic.Bool
+	c.beforeCapture = func(_ context.Context, _ string, request *pb.CaptureRangesRequest) error {
+		keepsUndoLogs.Store(request.KeepsUndoLogs)
+		return nil
 	}
+	c.createSnapshot(t, "running-data-backup-2024")
+	require.False(t, keepsUndoLogs.Load())
+	_, err := c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 1)
+	require.NoError(t, err)
+	require.True(t, keepsUndoLogs.Load())
 }
 
 func TestReclaimerHintsAtADeletedSnapshotBeforeItDeletesOnlyItsObjects(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/security"
@@ -119,14 +118,4 @@ func TestPagesCoverOverlappingObjectsAndDamageIsReported(t *testing.T) {
 	require.NoError(t, objects.Put(t.Context(), stored[0].Name, []byte("[]")))
 	_, err = readEntries(t.Context(), objects, series.AuditFilter{})
 	require.True(t, series.HasCode(err, series.CodeDataLoss), err)
-}
-
-func TestRestoreIsNotRecordedAtFormatVersion1(t *testing.T) {
-	state := cluster.NewState(1, 1)
-	state.FormatVersion = cluster.FormatVersion1
-	objects := memory.New()
-	require.NoError(t, RecordRestore(t.Context(), objects, state, false))
-	stored, err := listObjects(t.Context(), objects, series.AuditFilter{})
-	require.NoError(t, err)
-	require.Empty(t, stored)
 }

@@ -15,9 +15,6 @@ import (
 // RecordRestore records that this process has restored state. No server takes part
 // in that, so the actor is the user of the operating system.
 func RecordRestore(ctx context.Context, objects objectstore.Store, state *cluster.State, mayHaveLostData bool) error {
-	if !state.Permits(cluster.FormatVersion2) {
-		return nil
-	}
 	userName := strconv.Itoa(os.Getuid())
 	if current, err := user.Current(); err == nil {
 		userName = current.Username

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // startClone starts a copy of the disk of original with the same configuration, and returns the error of that start.
@@ -28,18 +26,6 @@ func (g *testGroup) startClone(original testReplica, receivesAddress bool) error
 	return clone.openStore(g.t.Context())
 }
 
-func checkCloneStopsOriginal(t *testing.T, version cluster.FormatVersion) error {
-	g := &testGroup{t: t, state: cluster.NewState(1, 1)}
-	g.state.FormatVersion = version
-	original := g.startReplica(0, "0")
-	require.NoError(t, g.startClone(original, true))
-	if len(original.result) == 0 {
-		return errors.New("both processes serve")
-	}
-	require.ErrorIs(t, <-original.result, cluster.ErrCloned)
-	return nil
-}
-
 func TestCloneDoesNotStartWhileTheOriginalAnswersAtItsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, replicas := startGroup(t)
@@ -49,12 +35,12 @@ func TestCloneDoesNotStartWhileTheOriginalAnswersAtItsAddress(t *testing.T) {
 }
 
 func TestCloneThatHasTheAddressStopsTheOriginal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkCloneStopsOriginal(t, cluster.FormatVersion4)) })
-}
-
-func TestCloneThatHasTheAddressStopsTheOriginalBeforeTheFinalization(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expectedfailure.RequireFailure(t, checkCloneStopsOriginal(t, cluster.FormatVersion3), "both processes serve")
+		g := &testGroup{t: t, state: cluster.NewState(1, 1)}
+		original := g.startReplica(0, "0")
+		require.NoError(t, g.startClone(original, true))
+		require.NotEmpty(t, original.result, "both processes serve")
+		require.ErrorIs(t, <-original.result, cluster.ErrCloned)
 	})
 }
 

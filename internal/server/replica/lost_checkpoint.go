@@ -12,11 +12,6 @@ import (
 // A replay reads a freed span as empty, and only the checkpoint shows that the config store still has the flush that
 // released it. A disk without that checkpoint therefore counts as lost, and learns its freed spans again from its peers.
 func (r *Replica) registerWithCheckpoint(ctx context.Context, registration cluster.Registration, saved *cluster.State) (*cluster.State, error) {
-	if saved == nil {
-		if err := r.removeFile(refusalName); err != nil { // It refers to the lost checkpoint.
-			return nil, err
-		}
-	}
 	freed, err := store.ReadFreedSpans(r.directory)
 	if err != nil {
 		return nil, err

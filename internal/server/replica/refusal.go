@@ -9,21 +9,13 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
-// refusalName is the file with the reason for which the replica has refused the generation of its checkpoint.
+// refusalName is the file in which a replica at format version 2 stored its refusal of a rolled back config store.
 const refusalName = "refusal"
 
-// checkSuccession is state.CheckSucceeds(saved) for the disk's checkpoint. Without the version vector, a
-// later change of a record can erase the evidence of a rollback, so a refusal then lasts until the next generation.
-func (r *Replica) checkSuccession(state, saved *cluster.State) error {
-	refusal := state.CheckSucceeds(saved)
+// checkStoredRefusal keeps such a refusal in force across the migration, which can erase the evidence of the rollback.
+func (r *Replica) checkStoredRefusal(state, saved *cluster.State) error {
 	if state.ClusterID != saved.ClusterID || state.Generation != saved.Generation || saved.Permits(cluster.FormatVersion3) {
-		if refusal != nil {
-			return refusal
-		}
-		return r.removeFile(refusalName)
-	}
-	if refusal != nil {
-		return errors.Join(refusal, vfs.PublishDurably(r.directory, refusalName, []byte(refusal.Error())))
+		return nil
 	}
 	reason, err := vfs.ReadFile(r.directory, refusalName)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -191,7 +191,7 @@ func (r *Replica) announceStart(ctx context.Context, loaded *cluster.State) (*cl
 		return nil, err
 	}
 	// No other history has that transaction, so a restore learns from it in which one this disk has served.
-	if err := r.checkpoints.saveOrDefer(state); err != nil || r.checkpoints.deferred.Load() != nil || !state.Permits(cluster.FormatVersion4) {
+	if err := r.checkpoints.saveOrDefer(state); err != nil || r.checkpoints.deferred.Load() != nil {
 		return state, err
 	}
 	_, err = r.configStore.Update(ctx, cluster.RecordSavedStart(r.config.ID, state.Replicas[r.config.ID].StartToken))
@@ -225,7 +225,7 @@ func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
 		}
 		return nil, diskid.Remove(r.directory)
 	}
-	if err := r.checkSuccession(state, saved); err != nil {
+	if err := cmp.Or(state.CheckSucceeds(saved), r.checkStoredRefusal(state, saved)); err != nil {
 		return nil, fmt.Errorf("%w; run 'phasordb restore'", err)
 	}
 	return saved, r.checkStoredEpochs(state)

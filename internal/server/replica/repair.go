@@ -50,9 +50,6 @@ func (r *Replica) repair(ctx context.Context) {
 
 // recordRebuild lets a restore count the disk as complete, even if no checkpoint has the end of its rebuild.
 func (r *Replica) recordRebuild(state *cluster.State) error {
-	if !state.Permits(cluster.FormatVersion4) {
-		return nil
-	}
 	return diskid.WriteRebuilt(r.directory, r.config.ID, r.diskID, state)
 }
 
