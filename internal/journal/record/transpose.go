@@ -10,11 +10,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxRunPoints is the length at which an Applier ends a run. It bounds the decoded values in memory.
-const maxRunPoints = 1 << 17
+// maxBatchPoints is the length at which an Applier ends a batch of points. It bounds the decoded values in memory.
+const maxBatchPoints = 1 << 17
 
 // Transposer regroups mutations, each of which touches many streams, by stream.
-// A stream's buffer then receives one long run, where frames would cost a cache
+// A stream's buffer then receives one long batch, where frames would cost a cache
 // miss for each point. Key identifies a stream. The zero value is ready.
 type Transposer[Key comparable] struct {
 	// Streams is in the order of first occurrence, in which neighbors read the same cache lines.
@@ -57,6 +57,8 @@ type Steps struct {
 	steps        []step
 	// frames holds the steps that are unpacked frames, the usual shape of live data.
 	frames batch.Matrix
+	// hasSeveralRuns reports that the steps differ in their run.
+	hasSeveralRuns bool
 }
 
 // NewSteps returns a layout of columnCount columns, for Transposer.DefineColumn.
@@ -72,6 +74,7 @@ type column struct {
 type step struct {
 	order int
 	block batch.Block
+	run   series.RunID
 	other *pb.Mutation // Nil for points.
 }
 
@@ -123,8 +126,9 @@ func (t *Transposer[Key]) Add(layout *Steps, mutation *pb.Mutation) error {
 	}
 	t.size.Add(MeasureMutation(mutation, layout.definedCount))
 	next := step{order: t.stepCount, other: mutation}
-	if t.stepCount++; mutation.Kind == pb.Mutation_KIND_POINTS {
-		next.other, next.block = nil, t.validator.block.Clone(&t.arena)
+	if t.stepCount++; mutation.Kind.HasPoints() {
+		next.other, next.block, next.run = nil, t.validator.block.Clone(&t.arena), mutation.GetRunID()
+		layout.hasSeveralRuns = layout.hasSeveralRuns || len(layout.steps) > 0 && next.run != layout.steps[0].run
 		if layout.columnCount > 1 {
 			layout.frames.Add(&next.block)
 		}
@@ -136,10 +140,11 @@ func (t *Transposer[Key]) Add(layout *Steps, mutation *pb.Mutation) error {
 // Applier applies the mutations of one stream after another. Several Appliers
 // may work on different streams of one Transposer at the same time.
 type Applier struct {
-	// AppendRun is Buffer.Append or Buffer.AppendChunks.
-	AppendRun func(buffer *memtable.Buffer, times []int64, values []float64)
-	times     []int64
-	values    []float64
+	// AppendOrdinary is Buffer.Append or Buffer.AppendChunks.
+	AppendOrdinary func(buffer *memtable.Buffer, times []int64, values []float64)
+	run            series.RunID
+	times          []int64
+	values         []float64
 }
 
 // Apply applies the mutations of a stream to buffer, in journal order.
@@ -147,14 +152,16 @@ func (a *Applier) Apply(sources Sources, buffer *memtable.Buffer) {
 	switch first := sources.first; {
 	case sources.others != nil:
 		a.applyInterleaved(slices.Concat([]column{first}, sources.others), buffer)
-	case first.layout.frames.BlockCount() == len(first.layout.steps) && first.layout.frames.FrameCount() <= maxRunPoints:
+	case len(first.layout.steps) == 0:
+	case first.layout.frames.BlockCount() == len(first.layout.steps) && first.layout.frames.FrameCount() <= maxBatchPoints && !first.layout.hasSeveralRuns:
+		a.run = first.layout.steps[0].run
 		a.times, a.values = first.layout.frames.AppendColumn(a.times, a.values, int(first.lastIndex))
 	default:
 		for index := range first.layout.steps {
 			a.applyStep(first, &first.layout.steps[index], buffer)
 		}
 	}
-	a.endRun(buffer)
+	a.endBatch(buffer)
 }
 
 func (a *Applier) applyInterleaved(columns []column, buffer *memtable.Buffer) {
@@ -176,13 +183,17 @@ func (a *Applier) applyInterleaved(columns []column, buffer *memtable.Buffer) {
 
 func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) {
 	if next.other == nil {
+		if next.run != a.run {
+			a.endBatch(buffer)
+			a.run = next.run
+		}
 		a.times, a.values = next.block.AppendColumn(a.times, a.values, int(source.lastIndex))
-		if len(a.times) >= maxRunPoints {
-			a.endRun(buffer)
+		if len(a.times) >= maxBatchPoints {
+			a.endBatch(buffer)
 		}
 		return
 	}
-	a.endRun(buffer)
+	a.endBatch(buffer)
 	switch next.other.Kind {
 	case pb.Mutation_KIND_DELETE_INTERVAL, pb.Mutation_KIND_DELETE_STREAM:
 		buffer.Delete(memtable.MarkedDeletion{
@@ -198,9 +209,13 @@ func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) 
 	}
 }
 
-func (a *Applier) endRun(buffer *memtable.Buffer) {
-	if len(a.times) > 0 {
-		a.AppendRun(buffer, a.times, a.values)
-		a.times, a.values = a.times[:0], a.values[:0]
+func (a *Applier) endBatch(buffer *memtable.Buffer) {
+	switch {
+	case len(a.times) == 0:
+	case a.run.IsZero():
+		a.AppendOrdinary(buffer, a.times, a.values)
+	default:
+		buffer.AppendRun(a.run, a.times, a.values)
 	}
+	a.times, a.values = a.times[:0], a.values[:0]
 }

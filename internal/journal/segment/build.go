@@ -101,7 +101,7 @@ type streamEncoder struct {
 // encodeStreams continues until it is complete, or shouldPause returns true after a stream.
 // It returns ErrTooLarge once the deltas exceed freeBytes.
 func (e *streamEncoder) encodeStreams(shouldPause func() bool) (isComplete bool, _ error) {
-	applier := record.Applier{AppendRun: (*memtable.Buffer).AppendChunks}
+	applier := record.Applier{AppendOrdinary: (*memtable.Buffer).AppendChunks}
 	var buffer memtable.Buffer
 	var scratch []byte
 	for position, stream := range e.transposer.Streams[len(e.streams):] {

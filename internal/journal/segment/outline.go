@@ -156,7 +156,7 @@ func (b *OutlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
 	}
 	switch {
 	case layout == nil || len(layout.columns) == 0:
-	case mutation.Kind == pb.Mutation_KIND_POINTS && b.block.ParseTimes(mutation.Points, len(layout.columns)) == nil:
+	case mutation.Kind.HasPoints() && b.block.ParseTimes(mutation.Points, len(layout.columns)) == nil:
 		return b.addPoints(layout, b.block.Times)
 	case mutation.Kind == pb.Mutation_KIND_DELETE_INTERVAL:
 		layout.interval = unite(layout.interval, mutation.Interval.ToSeries())

@@ -1,7 +1,7 @@
 // Package memtable holds the mutations of a stream that are not yet in its tree.
 //
 // Invariant: chunks, deletions and the tail keep the order of the mutations.
-// For one timestamp, the last of them wins.
+// multirun.Merge combines those of one timestamp.
 package memtable
 
 import (
@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -48,9 +49,17 @@ type Buffer struct {
 	tailLimit      uint16 // The tailCount at which the tail is compressed; 0 before the first point.
 	jitter         uint16 // A fraction of 1<<16.
 	ownsTagChanges bool   // No Delta shares sealed.tagChanges, so UpdateTags need not copy it.
+	hasRunTails    bool   // The tail is then empty.
 	tail           []byte
 	sealedBytes    int
-	sealed         *sealedMutations
+	sealed         *bufferExtension
+}
+
+// bufferExtension has the fields of a Buffer that an ordinary write does not need, so that the others fit in a cache line.
+type bufferExtension struct {
+	sealedMutations
+	runTails      []runTail
+	runTailPoints int
 }
 
 // sealedMutations is everything that precedes the tail. Its slices only grow,
@@ -77,6 +86,9 @@ func (b *Buffer) scaleJitter(limit int) int { return int(b.jitter) * limit >> 16
 
 // AppendPoint writes one point, in any time order.
 func (b *Buffer) AppendPoint(time int64, value float64) {
+	if b.hasRunTails {
+		b.sealTail()
+	}
 	b.prepareTail()
 	difference, start := time-b.lastTime, len(b.tail)
 	output := (*[maxTailPointBytes]byte)(b.tail[start:cap(b.tail)])
@@ -117,11 +129,15 @@ func (b *Buffer) appendShortGroups(times []int64, values []float64) int {
 	return index
 }
 
+func (b *Buffer) getFirstTailLimit() uint16 {
+	return ChunkPoints - uint16(b.scaleJitter(ChunkPoints/2))
+}
+
 // prepareTail makes room for one point.
 func (b *Buffer) prepareTail() {
 	switch b.tailLimit {
 	case 0:
-		b.tailLimit = ChunkPoints - uint16(b.scaleJitter(ChunkPoints/2))
+		b.tailLimit = b.getFirstTailLimit()
 	case b.tailCount:
 		b.sealTail()
 		b.tailLimit = ChunkPoints
@@ -146,16 +162,27 @@ func (b *Buffer) Append(times []int64, values []float64) {
 		end := index + ChunkPoints
 		if end <= len(times) && (b.tailCount == 0 || b.tailCount == b.tailLimit) && countAscending(times[index:end]) == ChunkPoints {
 			b.sealTail()
-			b.setChunks(appendChunks(b.getSealed().chunks, series.Points{Times: times[index:end], Values: values[index:end]}))
+			b.setChunks(appendChunks(b.getSealed().chunks, multirun.Points{Times: times[index:end], Values: values[index:end]}))
 			index = end
 			continue
 		}
-		count := b.appendShortGroups(times[index:], values[index:])
-		if count == 0 {
-			b.AppendPoint(times[index], values[index])
-			count = 1
-		}
-		index += count
+		index += b.appendNext(times[index:], values[index:])
+	}
+}
+
+// appendNext appends at least the first point to the tail, and returns their number.
+func (b *Buffer) appendNext(times []int64, values []float64) int {
+	if count := b.appendShortGroups(times, values); count > 0 {
+		return count
+	}
+	b.AppendPoint(times[0], values[0])
+	return 1
+}
+
+// appendToTail is Append for points that fit in the tail.
+func (b *Buffer) appendToTail(times []int64, values []float64) {
+	for index := 0; index < len(times); {
+		index += b.appendNext(times[index:], values[index:])
 	}
 }
 
@@ -163,23 +190,25 @@ func (b *Buffer) Append(times []int64, values []float64) {
 // compresses all of them at once, and leaves no tail. It overwrites both slices.
 func (b *Buffer) AppendChunks(times []int64, values []float64) {
 	b.sealTail()
-	sorted := sortPoints(times, values)
+	sorted := multirun.NewOrdinary(sortPoints(times, values))
 	for start := 0; start < len(sorted.Times); start += ChunkPoints {
 		end := min(start+ChunkPoints, len(sorted.Times))
-		b.setChunks(appendChunks(b.getSealed().chunks, series.Points{Times: sorted.Times[start:end], Values: sorted.Values[start:end]}))
+		b.setChunks(appendChunks(b.getSealed().chunks, sorted.Slice(start, end)))
 	}
 }
 
-func (b *Buffer) getSealed() *sealedMutations {
+func (b *Buffer) getSealed() *bufferExtension {
 	if b.sealed == nil {
-		b.sealed = new(sealedMutations)
+		b.sealed = new(bufferExtension)
 		b.sealedBytes = int(unsafe.Sizeof(*b.sealed))
 	}
 	return b.sealed
 }
 
 func (b *Buffer) sealTail() {
-	if b.tailCount > 0 {
+	if b.hasRunTails {
+		b.sealRunTails()
+	} else if b.tailCount > 0 {
 		b.setChunks(appendTailChunks(b.getSealed().chunks, b.tail, int(b.tailCount)))
 		b.tail, b.tailCount, b.lastTime, b.lastDifference = b.tail[:0], 0, 0, 0
 	}
@@ -190,11 +219,21 @@ func (b *Buffer) setChunks(chunks []Chunk) {
 	b.sealedBytes += (cap(chunks) - cap(b.sealed.chunks)) * chunkBytes
 	for index := len(b.sealed.chunks); index < len(chunks); index++ {
 		b.sealedBytes += max(cap(chunks[index].Block), minBlockBytes)
-		if index > 0 && chunks[index].First <= chunks[index-1].Last {
+		if isLate(chunks[:index+1]) {
 			b.sealedBytes += int(chunks[index].Count) * latePointBytes
 		}
 	}
 	b.sealed.chunks = chunks
+}
+
+// isLate estimates whether the last of chunks adds to an overlap of many. The two runs
+// of a pair of collectors overlap all the time, but a flush decodes only two of their chunks at once.
+func isLate(chunks []Chunk) bool {
+	last := len(chunks) - 1
+	if !multirun.BlockHasRuns(chunks[last].Block) {
+		return last > 0 && chunks[last].First <= chunks[last-1].Last
+	}
+	return last > 1 && chunks[last].First <= chunks[last-2].Last && chunks[last].Last >= chunks[last-2].First
 }
 
 // DeleteInterval deletes the earlier written points in interval, including
@@ -252,14 +291,21 @@ func (b *Buffer) SizeBytes() int {
 	return max(b.sealedBytes+cap(b.tail), minStreamBytes)
 }
 
-// Snapshot returns the current mutations. It copies only the tail.
+// Snapshot returns the current mutations. It copies only the tails.
 func (b *Buffer) Snapshot() Delta {
-	return b.buildDelta(slices.Clone(b.tail))
+	delta := b.buildDelta(slices.Clone(b.tail))
+	if b.hasRunTails {
+		delta.runTails = cloneRunTails(b.sealed.runTails)
+	}
+	return delta
 }
 
 // Take returns the current mutations and empties the buffer, in constant time.
 func (b *Buffer) Take() Delta {
 	delta := b.buildDelta(b.tail)
+	if b.hasRunTails {
+		delta.runTails = b.sealed.runTails
+	}
 	*b = Buffer{jitter: b.jitter}
 	return delta
 }
@@ -272,7 +318,8 @@ func (b *Buffer) buildDelta(tail []byte) Delta {
 	delta := Delta{tail: tail, tailCount: int(b.tailCount), sizeBytes: b.sealedBytes + cap(tail)}
 	if b.sealed != nil {
 		b.ownsTagChanges = false
-		delta.sealedMutations = *b.sealed
+		delta.sealedMutations = b.sealed.sealedMutations
+		delta.tailCount += b.sealed.runTailPoints
 		delta.chunks, delta.deletions = slices.Clip(delta.chunks), slices.Clip(delta.deletions)
 	}
 	return delta

@@ -37,7 +37,7 @@ func applyDelta(t testing.TB, points map[int64]uint64, delta Delta) {
 			write(run)
 		}
 	}
-	write(delta.DecodeTail())
+	write(delta.DecodeTail().SelectPreferred(new(series.Points)))
 }
 
 func deleteInterval(points map[int64]uint64, interval series.Interval) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -23,7 +24,9 @@ const (
 // interleaved with Deletions, DecodeTail. The zero value changes nothing.
 type Delta struct {
 	sealedMutations
+	// At most one of tail and runTails is set. They have tailCount points.
 	tail      []byte
+	runTails  []runTail
 	tailCount int
 	sizeBytes int
 }
@@ -63,11 +66,14 @@ func (d Delta) Deletions() []Deletion { return d.deletions }
 // HasPoints reports whether the delta writes a point.
 func (d Delta) HasPoints() bool { return d.tailCount > 0 || len(d.chunks) > 0 }
 
-// DecodeTail returns the newest writes in new slices, with strictly increasing times.
-func (d Delta) DecodeTail() series.Points {
+// DecodeTail returns the newest writes in new slices.
+func (d Delta) DecodeTail() multirun.Points {
+	if d.runTails != nil {
+		return decodeRunTails(d.runTails)
+	}
 	times, values := make([]int64, d.tailCount), make([]float64, d.tailCount)
 	decodeTail(d.tail, times, values)
-	return sortPoints(times, values)
+	return multirun.NewOrdinary(sortPoints(times, values))
 }
 
 // SizeBytes estimates the memory of the delta.
@@ -82,7 +88,9 @@ func (d Delta) AppendBinary(buffer []byte) []byte {
 // AppendWithReplacedTags is AppendBinary with ReplacedTags and DiscardedMetadata, which need format version 3.
 func (d Delta) AppendWithReplacedTags(buffer []byte) []byte {
 	start, chunks, flags := len(buffer), d.chunks, byte(0)
-	if d.tailCount > 0 {
+	if d.runTails != nil {
+		chunks = appendRunTailChunks(chunks, d.runTails)
+	} else if d.tailCount > 0 {
 		chunks = appendTailChunks(chunks, d.tail, d.tailCount) // Copies the list: its capacity is clipped.
 	}
 	if d.deletesStream {

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -40,7 +41,7 @@ func (b *Buffer) Delete(deletion MarkedDeletion) {
 
 func (b *Buffer) supersedeMutations(mark Mark) {
 	b.sealTail()
-	earlier, earlierBytes := *b.getSealed(), b.sealedBytes
+	earlier, earlierBytes := b.getSealed().sealedMutations, b.sealedBytes
 	superseded := earlier.superseded
 	earlier.superseded = nil
 	b.DeleteStream()
@@ -113,6 +114,16 @@ func OmitMarked(deltas []Delta, isOmitted func(markedIndex int) bool) []Delta {
 func (b *Buffer) AppendChunk(chunk Chunk) {
 	b.sealTail()
 	b.setChunks(append(b.getSealed().chunks, chunk))
+}
+
+// AppendVersions writes points, which it does not retain.
+func (b *Buffer) AppendVersions(points multirun.Points) {
+	if !points.HasRuns() {
+		b.Append(points.Times, points.Values)
+		return
+	}
+	b.sealTail()
+	b.setChunks(appendChunks(b.getSealed().chunks, points))
 }
 
 // AppendBinary appends the stored form of the mark.

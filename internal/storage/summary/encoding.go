@@ -18,9 +18,15 @@ const (
 	flagBits      = iota
 )
 
+// conflictsPrefix precedes the count of conflicts, from format version 5. No encoded count starts with it.
+const conflictsPrefix = 0
+
 // Append appends the encoding of s, which must not be empty. First is stored
 // as a wrapping difference from previousTime.
 func (s *Summary) Append(buffer []byte, previousTime int64) []byte {
+	if s.Conflicts > 0 {
+		buffer = binary.AppendUvarint(append(buffer, conflictsPrefix), s.Conflicts)
+	}
 	header := s.Count << flagBits
 	if s.NonFinite > 0 {
 		header |= flagNonFinite
@@ -53,8 +59,12 @@ func (s *Summary) Append(buffer []byte, previousTime int64) []byte {
 
 // Read reads what Append wrote.
 func Read(decoder *wire.Decoder, previousTime int64) Summary {
+	var conflictCount uint64
+	if decoder.SkipByte(conflictsPrefix) {
+		conflictCount = decoder.ReadUvarint()
+	}
 	header := decoder.ReadUvarint()
-	s := Summary{Count: header >> flagBits, First: previousTime + int64(decoder.ReadUvarint())}
+	s := Summary{Conflicts: conflictCount, Count: header >> flagBits, First: previousTime + int64(decoder.ReadUvarint())}
 	s.Last = s.First + int64(decoder.ReadUvarint())
 	if s.Count > 1 {
 		s.MaxGap = s.computeMeanGap() + decoder.ReadUvarint()
@@ -62,8 +72,9 @@ func Read(decoder *wire.Decoder, previousTime int64) Summary {
 	if header&flagNonFinite != 0 {
 		s.NonFinite = decoder.ReadUvarint()
 	}
-	if s.Count == 0 || s.NonFinite > s.Count || s.Last < s.First || uint64(s.Last-s.First) < s.Count-1 {
-		decoder.Failf("summary is inconsistent: count=%d nonFinite=%d first=%d last=%d", s.Count, s.NonFinite, s.First, s.Last)
+	if s.Count == 0 || max(s.NonFinite, s.Conflicts) > s.Count || s.Last < s.First || uint64(s.Last-s.First) < s.Count-1 {
+		decoder.Failf("summary is inconsistent: count=%d nonFinite=%d conflicts=%d first=%d last=%d",
+			s.Count, s.NonFinite, s.Conflicts, s.First, s.Last)
 	}
 	if s.FiniteCount() == 0 {
 		return s

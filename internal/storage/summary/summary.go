@@ -17,7 +17,9 @@ type Summary struct {
 	MaxGap      uint64 // The largest difference between consecutive times.
 	Count       uint64 // All points.
 	NonFinite   uint64 // The NaN and infinite points, which the fields below omit.
-	Min, Max    float64
+	// Conflicts counts the points at whose times runs have different values. All other fields describe the preferred ones.
+	Conflicts uint64
+	Min, Max  float64
 	// Sum and SquaredDeviation (the sum of squared differences from the mean)
 	// are scaled for very large values: use Mean and StandardDeviation.
 	Sum, SquaredDeviation float64
@@ -121,6 +123,7 @@ func (s *Summary) Extend(next *Summary) {
 	s.Last = next.Last
 	s.Count += next.Count
 	s.NonFinite += next.NonFinite
+	s.Conflicts += next.Conflicts
 }
 
 // mergeValues is the pairwise variance update of Chan, Golub and LeVeque.

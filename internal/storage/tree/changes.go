@@ -34,7 +34,7 @@ type Changes struct {
 	store     *Store
 	since     treeformat.Version
 	tops      []treeformat.Entry
-	runs      []treeread.Run
+	layers    []treeread.Layer
 	deletions treeformat.StreamDeletions
 	// covered holds further intervals that count as changed.
 	covered []series.Interval
@@ -160,7 +160,7 @@ func (s *Store) OpenChanges(
 		return nil, err
 	}
 	unflushed, deletions := treeread.NewOverlay(deltas), stored.History.Deletions[id]
-	changes := &Changes{Interval: interval, store: s, since: since, runs: unflushed.Runs, deletions: deletions}
+	changes := &Changes{Interval: interval, store: s, since: since, layers: unflushed.Layers, deletions: deletions}
 	if stream := stored.Streams.FindStream(id); stream != nil {
 		changes.tops = stream.Tops
 	}
@@ -174,15 +174,15 @@ func (s *Store) OpenChanges(
 	}
 	changes.DeletedIntervals = intervalset.Merge(changes.DeletedIntervals)
 	if !changes.DeletesStream {
-		changes.Interval.End = findSparseChunkLimit(unflushed.Runs, interval)
+		changes.Interval.End = findSparseChunkLimit(unflushed.Layers, interval)
 	}
 	return changes, nil
 }
 
 // findSparseChunkLimit returns the end of the prefix of interval that maxSparseChunks permits.
-func findSparseChunkLimit(runs []treeread.Run, interval series.Interval) int64 {
+func findSparseChunkLimit(layers []treeread.Layer, interval series.Interval) int64 {
 	var starts []int64
-	for _, current := range runs {
+	for _, current := range layers {
 		for _, chunk := range current.Parts {
 			if chunk.MaxGap > maxChangeGap && chunk.First > interval.Start && chunk.First < interval.End {
 				starts = append(starts, chunk.First)
@@ -231,7 +231,7 @@ func (c *Changes) VisitIntervals(ctx context.Context, emit func(series.Interval)
 		union.queued = []series.Interval{series.AllTime}
 		return union.finish()
 	}
-	written, err := listWrittenIntervals(c.runs, c.Interval)
+	written, err := listWrittenIntervals(c.layers, c.Interval)
 	if err != nil {
 		return err
 	}
@@ -243,10 +243,10 @@ func (c *Changes) VisitIntervals(ctx context.Context, emit func(series.Interval)
 	return union.finish()
 }
 
-// listWrittenIntervals covers the points of runs in bounds.
-func listWrittenIntervals(runs []treeread.Run, bounds series.Interval) (intervals []series.Interval, err error) {
+// listWrittenIntervals covers the points of layers in bounds.
+func listWrittenIntervals(layers []treeread.Layer, bounds series.Interval) (intervals []series.Interval, err error) {
 	var decoded series.Points
-	for _, current := range runs {
+	for _, current := range layers {
 		intervals = appendPointIntervals(intervals, current.Points.Times, bounds)
 		for _, chunk := range current.Parts {
 			if chunk.Last < bounds.Start || chunk.First >= bounds.End {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
@@ -197,11 +198,11 @@ func (c *streamCopy) copyEntry(source *treeformat.Entry, loaded treeload.Content
 	if c.containsEntry(source) {
 		return newLeafDraft(&source.Summary, loaded.Block), nil
 	}
-	points, err := treeread.Part{Entry: source, Block: loaded.Block}.Decode(series.Points{})
-	if points = treeread.ClipPoints(points, c.interval); err != nil || len(points.Times) == 0 {
+	points, err := treeread.Part{Entry: source, Block: loaded.Block}.DecodeVersions(multirun.Points{}, true)
+	if points = points.Clip(c.interval); err != nil || len(points.Times) == 0 {
 		return draft{}, err
 	}
-	chunk := memtable.NewChunk(points.Times, points.Values)
+	chunk := memtable.NewChunk(points)
 	return newLeafDraft(&chunk.Summary, chunk.Block), nil
 }
 

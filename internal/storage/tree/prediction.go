@@ -21,7 +21,7 @@ func (l *updateLoader) predictEntries(previous *treeformat.Entry) ([]*treeformat
 	if len(candidates.entries) == 0 {
 		return nil, nil
 	}
-	if err := candidates.markWrites(l.changes.Runs); err != nil {
+	if err := candidates.markWrites(l.changes.Layers); err != nil {
 		return nil, err
 	}
 	var predicted []*treeformat.Entry
@@ -72,12 +72,12 @@ func (c *candidateList) findInterval(time int64) int {
 	return sort.Search(len(c.intervals), func(index int) bool { return c.intervals[index].End > time })
 }
 
-// markWrites marks the entries that a point of runs needs. It decodes only the chunks that span an unmarked one.
-func (c *candidateList) markWrites(runs []treeread.Run) (err error) {
+// markWrites marks the entries that a point of layers needs. It decodes only the chunks that span an unmarked one.
+func (c *candidateList) markWrites(layers []treeread.Layer) (err error) {
 	decoded := treeread.GetPointBuffer()
 	defer treeread.PointBuffers.Put(decoded)
-	for _, current := range runs {
-		c.markPoints(current.Points)
+	for _, current := range layers {
+		c.markTimes(current.Points.Times)
 		for _, chunk := range current.Parts {
 			end := sort.Search(len(c.intervals), func(index int) bool { return c.intervals[index].Start > chunk.Last })
 			if !slices.Contains(c.isMarked[c.findInterval(chunk.First):end], false) {
@@ -86,22 +86,23 @@ func (c *candidateList) markWrites(runs []treeread.Run) (err error) {
 			if *decoded, err = chunk.Decode(*decoded); err != nil {
 				return err
 			}
-			c.markPoints(*decoded)
+			c.markTimes(decoded.Times)
 		}
 	}
 	return nil
 }
 
-func (c *candidateList) markPoints(points series.Points) {
-	for len(points.Times) > 0 {
-		index := c.findInterval(points.Times[0])
+func (c *candidateList) markTimes(times []int64) {
+	for len(times) > 0 {
+		index := c.findInterval(times[0])
 		if index == len(c.intervals) {
 			return
 		}
 		nextTime := c.intervals[index].Start
-		if points.Times[0] >= nextTime {
+		if times[0] >= nextTime {
 			c.isMarked[index], nextTime = true, c.intervals[index].End
 		}
-		points = points.Slice(points.CountThrough(nextTime-1), len(points.Times))
+		count, _ := slices.BinarySearch(times, nextTime)
+		times = times[count:]
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
@@ -92,7 +93,7 @@ func (s *Store) loadUndoLog(ctx context.Context, encodedRoot []byte) (treeformat
 }
 
 // Undo gives a range the content that it would have without some deletions. It copies their points
-// back in steps, but only to times that have no point now, and that no later deletion covers.
+// back in steps, but only to times that no later deletion covers, and that no later ordinary write has.
 type Undo struct {
 	store     *Store
 	requested DeletionSet
@@ -279,7 +280,7 @@ func (s *streamStep) openRecord(record *treeformat.UndoRecord, deltas []memtable
 	return reader
 }
 
-// pointCopier collects the points of source at whose times current has none.
+// pointCopier collects the versions of source that current lacks, and has not replaced.
 type pointCopier struct {
 	source, current *treeread.Reader
 	buffer          memtable.Buffer
@@ -287,7 +288,7 @@ type pointCopier struct {
 	// restored holds the only intervals in which source has further points, in time order.
 	restored []series.Interval
 	// uncompared holds points of source that are compared with current in one read.
-	uncompared series.Points
+	uncompared multirun.Points
 }
 
 // undoBatchPoints lets a repeated undo pass the points that it has restored without one round trip for each leaf.
@@ -296,7 +297,7 @@ const undoBatchPoints = 1 << 18
 // copyMissing returns the time up to which it has copied, which is series.EndOfTime unless the buffer is full.
 func (c *pointCopier) copyMissing(ctx context.Context, interval series.Interval) (end int64, _ error) {
 	scan := c.source.NewScanCursor(ctx, interval)
-	scan.AcceptsBlocks = true
+	scan.AcceptsBlocks, scan.YieldsVersions = true, true
 	freeEnd := interval.Start // current has no point from the last piece up to freeEnd.
 	err := scan.VisitPieces(interval.End, func(next *treeread.Piece) (err error) {
 		first, last := next.GetSpan()
@@ -339,45 +340,50 @@ func (c *pointCopier) findPresentTime(ctx context.Context, interval series.Inter
 }
 
 func (c *pointCopier) addUncompared(next *treeread.Piece) (err error) {
-	points := next.Points
+	points := next.Versions
 	if next.Entry != nil {
-		if points, err = next.Decode(series.Points{}); err != nil {
+		if points, err = next.DecodeVersions(multirun.Points{}, true); err != nil {
 			return err
 		}
 	}
-	treeread.AppendPoints(&c.uncompared, points)
+	c.uncompared.Append(points)
 	return nil
 }
 
 // copyPoints empties c.uncompared. It reads nothing between two restored intervals, which can be years apart.
 func (c *pointCopier) copyPoints(ctx context.Context) (err error) {
 	points := c.uncompared
-	c.uncompared = series.Points{}
+	c.uncompared = multirun.Points{}
 	for ; len(points.Times) > 0 && err == nil; c.restored = c.restored[1:] {
-		count, _ := slices.BinarySearch(points.Times, c.restored[0].End)
+		count := points.CountBefore(c.restored[0].End)
 		if count == len(points.Times) {
-			return c.copyAbsentPoints(ctx, points)
+			return c.copyAbsentVersions(ctx, points)
 		}
 		if count > 0 {
-			err = c.copyAbsentPoints(ctx, points.Slice(0, count))
+			err = c.copyAbsentVersions(ctx, points.Slice(0, count))
 		}
 		points = points.Slice(count, len(points.Times))
 	}
 	return err
 }
 
-func (c *pointCopier) copyAbsentPoints(ctx context.Context, points series.Points) error {
-	err := c.current.Raw(ctx, series.Interval{Start: points.Times[0], End: points.Times[len(points.Times)-1] + 1}, func(present series.Points) error {
-		for _, time := range present.Times {
-			count, isReplaced := slices.BinarySearch(points.Times, time)
-			c.buffer.Append(points.Times[:count], points.Values[:count])
-			if isReplaced {
-				count++
+// copyAbsentVersions writes the state of each time at which points, as an older write, add a version to c.current.
+func (c *pointCopier) copyAbsentVersions(ctx context.Context, points multirun.Points) error {
+	var changed, merged multirun.Points
+	err := c.current.RawVersions(ctx, series.Interval{Start: points.Times[0], End: points.Times[len(points.Times)-1] + 1}, func(present multirun.Points) error {
+		for len(present.Times) > 0 {
+			var absent, older, newer multirun.Points
+			newer, present = present.Split(present.FindTimeEnd(0))
+			absent, points = points.Split(points.CountBefore(newer.Times[0]))
+			older, points = points.Split(points.CountBefore(newer.Times[0] + 1))
+			changed.Append(absent)
+			if merged = multirun.Merge(merged, older, newer); len(merged.Times) > len(newer.Times) {
+				changed.Append(merged)
 			}
-			points = points.Slice(count, len(points.Times))
 		}
 		return nil
 	})
-	c.buffer.Append(points.Times, points.Values)
+	changed.Append(points)
+	c.buffer.AppendVersions(changed)
 	return err
 }

@@ -2,8 +2,10 @@ package tree
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -144,13 +146,15 @@ func (u *treeUpdate) mergeLeaves(stored []treeformat.Entry, end int64) ([]draft,
 		u.lastLeaf = &stored[len(stored)-1]
 	}
 	u.cursor.AddEntries(stored)
-	pending := treeread.GetPointBuffer()
-	defer treeread.PointBuffers.Put(pending)
+	u.cursor.YieldsVersions = true
+	pending := versionBuffers.Get().(*multirun.Points)
+	defer versionBuffers.Put(pending)
+	pending.Reset()
 	var leaves []draft
 	var writtenCount, heldBytes int
-	encodePending := func(keptCount int) {
+	encodePending := func(isLast bool) {
 		previousCount := len(leaves)
-		leaves = u.encodeLeaves(leaves, pending, keptCount)
+		leaves = u.encodeLeaves(leaves, pending, isLast)
 		heldBytes += sumHeldBytes(leaves[previousCount:])
 		if heldBytes > u.shape.MaxDraftBytes {
 			u.writer.writeSubtrees(leaves[writtenCount:], 0)
@@ -159,11 +163,11 @@ func (u *treeUpdate) mergeLeaves(stored []treeformat.Entry, end int64) ([]draft,
 	}
 	err := u.cursor.VisitPieces(end, func(next *treeread.Piece) error {
 		if next.Entry == nil {
-			treeread.AppendPoints(pending, next.Points)
-			encodePending(2 * u.shape.LeafPoints)
+			pending.Append(next.Versions)
+			encodePending(false)
 			return nil
 		}
-		encodePending(0)
+		encodePending(true)
 		leaf, err := u.wrapLeaf(next.Part)
 		leaves = append(leaves, leaf)
 		return err
@@ -171,7 +175,7 @@ func (u *treeUpdate) mergeLeaves(stored []treeformat.Entry, end int64) ([]draft,
 	if err != nil {
 		return nil, err
 	}
-	encodePending(0)
+	encodePending(true)
 	u.hintReplacedLeaves(stored, leaves)
 	return leaves, nil
 }
@@ -191,29 +195,36 @@ func (u *treeUpdate) wrapLeaf(leaf treeread.Part) (draft, error) {
 	return copied, err
 }
 
-// encodeLeaves moves points from pending to new leaves until at most keptCount remain.
-func (u *treeUpdate) encodeLeaves(leaves []draft, pending *series.Points, keptCount int) []draft {
-	points := *pending
-	if len(points.Times) <= keptCount {
+var versionBuffers = sync.Pool{New: func() any { return new(multirun.Points) }}
+
+// encodeLeaves moves versions from pending to new leaves. Unless isLast, it keeps those that may share a leaf with later ones.
+func (u *treeUpdate) encodeLeaves(leaves []draft, pending *multirun.Points, isLast bool) []draft {
+	points, minCount := *pending, 2*u.shape.LeafPoints
+	if points.HasRuns() {
+		minCount *= 4 // A time usually has two versions, and the kept ones are copied.
+	}
+	if !isLast && len(points.Times) <= minCount {
 		return leaves
 	}
-	for len(points.Times) > keptCount {
-		count := len(points.Times)
-		if count > u.shape.LeafPoints*3/2 {
-			count = u.shape.LeafPoints
+	for len(points.Times) > 0 {
+		count, timeCount := points.MeasurePrefix(u.shape.LeafPoints * 3 / 2)
+		if count < len(points.Times) {
+			count, timeCount = points.MeasurePrefix(u.shape.LeafPoints)
+		} else if !isLast {
+			break
 		}
 		times := points.Times[:count]
-		if span := (summary.Summary{First: times[0], Last: times[count-1], Count: uint64(count), MaxGap: summary.FindMaxGap(times)}); u.shape.NeedsCut(&span) {
-			count = points.CountThrough(treeformat.FindAlignedTime(span.First, span.Last) - 1)
+		if span := (summary.Summary{First: times[0], Last: times[count-1], Count: uint64(timeCount), MaxGap: summary.FindMaxGap(times)}); u.shape.NeedsCut(&span) {
+			count = points.CountBefore(treeformat.FindAlignedTime(span.First, span.Last))
 		}
-		chunk := memtable.NewChunk(points.Times[:count], points.Values[:count])
+		chunk := memtable.NewChunk(points.Slice(0, count))
 		leaf := newLeafDraft(&chunk.Summary, chunk.Block)
 		leaf.Versions = u.getLeafVersions(&chunk.Summary)
 		leaves = append(leaves, leaf)
-		points = points.Slice(count, len(points.Times))
+		_, points = points.Split(count)
 	}
-	*pending = pending.Slice(0, 0)
-	treeread.AppendPoints(pending, points)
+	pending.Reset()
+	pending.Append(points)
 	return leaves
 }
 

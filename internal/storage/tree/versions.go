@@ -27,9 +27,9 @@ func (u *treeUpdate) getLeafVersions(leaf *summary.Summary) treeformat.VersionSp
 func (u *treeUpdate) mayHaveWrittenPoint(leaf *summary.Summary) bool {
 	changes := u.stored.changes
 	if u.lastLeaf == nil || u.lastLeaf.First != leaf.First || u.lastLeaf.Last != leaf.Last || u.keepsLeaf(u.lastLeaf) {
-		return len(changes.Runs) > 0
+		return len(changes.Layers) > 0
 	}
-	written, err := listWrittenIntervals(changes.SelectRuns(series.Interval{Start: leaf.First, End: leaf.Last + 1}), series.AllTime)
+	written, err := listWrittenIntervals(changes.SelectLayers(series.Interval{Start: leaf.First, End: leaf.Last + 1}), series.AllTime)
 	overlapsLeaf := func(interval series.Interval) bool { return interval.Start <= leaf.Last && interval.End > leaf.First }
 	return err != nil || slices.ContainsFunc(written, overlapsLeaf)
 }

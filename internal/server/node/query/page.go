@@ -56,9 +56,13 @@ func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, 
 }
 
 func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, streamExists bool) (err error) {
+	var hasConflicts func() bool
+	b.reader, hasConflicts = b.reader.WatchConflicts(b.interval)
 	switch kind := request.Kind.(type) {
 	case *pb.QueryRequest_Raw_:
-		if kind.Raw.GetAcceptsBlocks() {
+		if len(kind.Raw.GetRun()) > 0 {
+			err = b.addRun(ctx, kind.Raw)
+		} else if kind.Raw.GetAcceptsBlocks() {
 			err = b.addBlocks(ctx)
 		} else {
 			err = b.addColumns(ctx)
@@ -72,11 +76,12 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 	case *pb.QueryRequest_Nearest_:
 		err = b.addNearest(ctx, kind.Nearest)
 	case *pb.QueryRequest_Describe_:
-		if streamExists {
-			err = b.addMetadata(ctx)
-		}
+		err = b.addDescription(ctx, kind.Describe.GetSubject(), streamExists)
 	default:
 		err = series.Errorf(series.CodeInvalid, "the query has no known kind")
+	}
+	if request.GetNearest() == nil { // That search passes points that it does not return.
+		b.page.HasConflicts = b.page.HasConflicts || hasConflicts()
 	}
 	if errors.Is(err, errPageFull) {
 		return nil
@@ -200,6 +205,22 @@ func (b *pageBuilder) addCompleteness(ctx context.Context, rate float64, maxGaps
 	return err
 }
 
+func (b *pageBuilder) addDescription(ctx context.Context, subject pb.QueryRequest_Describe_Subject, streamExists bool) (err error) {
+	switch subject {
+	case pb.QueryRequest_Describe_SUBJECT_METADATA:
+		if streamExists {
+			err = b.addMetadata(ctx)
+		}
+	case pb.QueryRequest_Describe_SUBJECT_CONFLICTS:
+		err = b.reader.Conflicts(ctx, b.interval, b.addConflict)
+	case pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS:
+		b.page.HasConflicts, err = b.reader.HasConflicts(ctx, b.interval)
+	default:
+		err = series.Errorf(series.CodeInvalid, "the query has the unknown subject %d", subject)
+	}
+	return err
+}
+
 func (b *pageBuilder) addMetadata(ctx context.Context) error {
 	stream, err := b.reader.Stream(ctx)
 	if series.HasCode(err, series.CodeNotFound) {
@@ -214,7 +235,7 @@ func (b *pageBuilder) addNearest(ctx context.Context, request *pb.QueryRequest_N
 	if direction := series.Direction(request.GetDirection()); request.GetIgnoresValue() {
 		point.Time, err = b.reader.FindNearestTime(ctx, request.GetTime(), direction)
 	} else {
-		point, err = b.reader.Nearest(ctx, request.GetTime(), direction)
+		point, b.page.HasConflicts, err = b.reader.NearestWithConflict(ctx, request.GetTime(), direction)
 	}
 	if series.HasCode(err, series.CodeNotFound) {
 		return nil

@@ -356,6 +356,13 @@ func (l *Log) readPage(group *rangeGroup, buffer []logEntry) (logPage, error) {
 	return logPage{entries: entries, end: l.advanceClock(), changed: l.changed.Next()}, nil
 }
 
+// confirmLive fails unless the ranges of group have changed only by entries since its position.
+func (l *Log) confirmLive(group *rangeGroup) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.checkGroup(group)
+}
+
 // checkGroup requires the mutex.
 func (l *Log) checkGroup(group *rangeGroup) error {
 	if group.position.Before(l.start) {

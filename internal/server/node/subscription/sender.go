@@ -24,6 +24,7 @@ type sender struct {
 	// groups is a result of mergeGroups. The first one advances until it joins the second.
 	groups         []*rangeGroup
 	builder        responseBuilder
+	runs           runFilter
 	buffer         []logEntry
 	isHeartbeatDue bool
 	// closedSequence is a result of GetClosedSequence that every group has passed.
@@ -36,7 +37,7 @@ type sender struct {
 
 func newSender(s *session, send func(*pb.SubscribeResponse) error) *sender {
 	return &sender{
-		session: s, send: send, builder: newResponseBuilder(s.Limits.ResponseBytes),
+		session: s, send: send, builder: newResponseBuilder(s.Limits.ResponseBytes), runs: newRunFilter(),
 		buffer: make([]logEntry, s.Limits.PageEntries), isHeartbeatDue: true, deletionListings: map[uint32]*deletionListing{},
 	}
 }
@@ -88,6 +89,7 @@ func (s *sender) sendIfDue() error {
 	for _, group := range s.groups {
 		selectedCount += len(group.selected)
 	}
+	s.runs.limitHistories(selectedCount)
 	response := s.builder.takeResponse(selectedCount)
 	response.PermitsVersion3 = true // A client of 0.4.0 otherwise restarts an interrupted catch-up.
 	if len(s.groups) > 0 {
@@ -152,13 +154,16 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 		if page.end.Before(entry.stamp) {
 			break
 		}
-		if s.builder.isFull() {
-			return nil, nil
+		if s.builder.isFull() || s.runs.undecidedPointCount >= s.Limits.PagePoints {
+			return nil, s.sendUndecided(ctx, group)
 		}
 		if err := s.forwardEntry(ctx, group, entry); err != nil {
 			return nil, err
 		}
 		group.position = entry.stamp
+	}
+	if err := s.sendUndecided(ctx, group); err != nil {
+		return nil, err
 	}
 	group.position = page.end
 	if reachesNextGroup {
@@ -172,13 +177,22 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 }
 
 func (s *sender) forwardEntry(ctx context.Context, group *rangeGroup, entry logEntry) error {
+	if !entry.Kind.HasPoints() { // It can change the selection.
+		if err := s.sendUndecided(ctx, group); err != nil {
+			return err
+		}
+	}
 	if group.deselectRecreatedStreams(entry.stamp) {
 		s.builder.invalidateProjections()
 	}
 	switch entry.Kind {
+	case pb.Mutation_KIND_RUN_POINTS:
+		return s.forwardRun(group, entry.Mutation)
 	case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_DELETE_INTERVAL:
+		s.runs.forgetStreams(group, entry.Columns)
 		return s.builder.addProjection(entry.Mutation, group.selected)
 	case pb.Mutation_KIND_DELETE_STREAM:
+		s.runs.forgetStreams(group, entry.Columns)
 		s.removeStreams(group, entry.Columns.ListIDs())
 	case pb.Mutation_KIND_DESCRIBE:
 		return s.addStreams(ctx, group, entry)

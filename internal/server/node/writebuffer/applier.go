@@ -29,7 +29,7 @@ type applier struct {
 }
 
 func newApplier(scheduler task.Scheduler, workerCount int) applier {
-	worker := record.Applier{AppendRun: (*memtable.Buffer).Append}
+	worker := record.Applier{AppendOrdinary: (*memtable.Buffer).Append}
 	return applier{scheduler: scheduler, workers: slices.Repeat([]record.Applier{worker}, max(workerCount, 1))}
 }
 

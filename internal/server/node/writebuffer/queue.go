@@ -69,7 +69,7 @@ func (b *Set) Enqueue(mutations []Mutation, journalBytes int64) {
 func estimateBufferBytes(mutations []Mutation) (size int64) {
 	for _, bound := range mutations {
 		decoded := record.MeasureMutation(bound.Mutation, len(bound.Columns.ids))
-		if bound.Kind == pb.Mutation_KIND_POINTS {
+		if bound.Kind.HasPoints() {
 			size += decoded.PointCount
 		} else {
 			size += decoded.MemoryBytes

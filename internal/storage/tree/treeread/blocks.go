@@ -3,6 +3,7 @@ package treeread
 import (
 	"context"
 
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -22,7 +23,7 @@ func (r *Reader) RawBlocks(ctx context.Context, interval series.Interval,
 	c.AcceptsBlocks = true
 	return c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
-			return emitBlock(next.First, int(next.Count), next.Block)
+			return emitBlock(next.First, int(next.Count), multirun.GetPreferredBlock(next.Block))
 		}
 		return emitPoints(next.Points)
 	})

@@ -2,24 +2,26 @@ package treeread
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/series"
 )
 
-// source is the unread remainder of a run or of a stored tree: its decoded
+// source is the unread remainder of a layer or of a stored tree: its decoded
 // points, then its parts, then the lists of suspended from last to first. A source
-// with a merger stands for all runs of an overlay, and has no parts.
+// with a merger stands for all layers of an overlay, and has no parts.
 type source struct {
-	Run
+	Layer
 	suspended [][]Part
 	merger    *overlapMerger
-	buffer    series.Points // The memory of points, if the cursor decoded them.
-	head      int64         // No remaining time is earlier.
+	buffer    multirun.Points // The memory of points, if the cursor decoded them.
+	head      int64           // No remaining time is earlier.
 	heapIndex int
 }
 
@@ -95,49 +97,68 @@ func (h sourceHeap) getSecond() *source {
 // The points are valid until the next step.
 type Piece struct {
 	Part
-	Points series.Points
+	// Points has the preferred versions. With Cursor.YieldsVersions, Versions is set instead.
+	Points   series.Points
+	Versions multirun.Points
 }
 
 // Cursor merges trees and an overlay in time order. It yields a subtree or a
 // chunk intact if no other mutation falls in its span and acceptsIntact agrees.
 // Otherwise it descends, down to points. Queries and Flush both use it.
 type Cursor struct {
-	Loader        *treeload.Loader
-	interval      series.Interval
-	Deletions     DeletionSet
-	acceptsIntact func(*treeformat.Entry) bool
-	isScan        bool // The leaves of large reads stay out of the cache.
-	AcceptsBlocks bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
-	readAhead     readAhead
+	Loader         *treeload.Loader
+	interval       series.Interval
+	Deletions      DeletionSet
+	acceptsIntact  func(*treeformat.Entry) bool
+	isScan         bool // The leaves of large reads stay out of the cache.
+	AcceptsBlocks  bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
+	YieldsVersions bool
+	// skipsAgreement omits, without reading it, a part that has no conflict and that no other write overlaps.
+	skipsAgreement bool
+	readAhead      readAhead
+	conflicts      *conflictWatch // It may be nil.
 	// LoadLeaf, if not nil, replaces loadBatch. The cursor must then have no stored nodes.
 	LoadLeaf    func(*treeformat.Entry) (treeload.Content, error)
 	sources     sourceHeap
-	freeBuffers []series.Points
+	freeBuffers []multirun.Points
+	// overlapping, overlapMerge and preferred are the reusable memory of a step.
+	overlapping  []*source
+	overlapMerge multirun.Merger
+	preferred    series.Points
 	// pending, if not nil, replaces sources.
 	pending *pendingStream
 }
 
 func NewCursor(loader *treeload.Loader, changes *Overlay, interval series.Interval, acceptsIntact func(*treeformat.Entry) bool) *Cursor {
 	c := &Cursor{Loader: loader, interval: interval, Deletions: changes.Deletions, acceptsIntact: acceptsIntact}
-	runs := changes.SelectRuns(interval)
-	if isDeeplyOverlapped(runs) {
-		c.addSource(&source{Run: Run{priority: TreePriority + 1}, merger: newOverlapMerger(runs, c.Deletions, interval)})
+	layers := changes.SelectLayers(interval)
+	if isDeeplyOverlapped(layers) {
+		c.addSource(&source{Layer: Layer{priority: TreePriority + 1}, merger: newOverlapMerger(layers, c.Deletions, interval)})
 		return c
 	}
-	for _, current := range runs {
-		c.addSource(&source{Run: current})
+	for _, current := range layers {
+		c.addSource(&source{Layer: current})
 	}
 	return c
 }
 
 // AddEntries adds stored subtrees.
 func (c *Cursor) AddEntries(entries []treeformat.Entry) {
-	c.addSource(&source{Run: Run{priority: TreePriority, Parts: c.appendParts(nil, entries)}})
+	c.addSource(&source{Layer: Layer{priority: TreePriority, Parts: c.appendParts(nil, entries)}})
 }
 
 func (c *Cursor) addSource(added *source) {
 	if added.updateHead() {
 		heap.Push(&c.sources, added)
+	} else {
+		c.releaseBuffer(added)
+	}
+}
+
+// releaseBuffer takes an exhausted source.
+func (c *Cursor) releaseBuffer(s *source) {
+	if s.buffer.Times != nil {
+		c.freeBuffers = append(c.freeBuffers, s.buffer)
 	}
 }
 
@@ -158,9 +179,7 @@ func (c *Cursor) HasDataBefore(end int64) bool { return len(c.sources) > 0 && c.
 func (c *Cursor) reorder(s *source) {
 	if !s.updateHead() {
 		heap.Remove(&c.sources, s.heapIndex)
-		if s.buffer.Times != nil {
-			c.freeBuffers = append(c.freeBuffers, s.buffer)
-		}
+		c.releaseBuffer(s)
 	} else if len(c.sources) > 1 {
 		heap.Fix(&c.sources, s.heapIndex)
 	}
@@ -184,14 +203,21 @@ func (c *Cursor) VisitPieces(end int64, visit func(*Piece) error) error {
 		case len(first.Points.Times) == 0:
 			next := first.Parts[0]
 			someDeleted, allDeleted := c.Deletions.FindCoverage(&next.Summary, first.priority)
-			if allDeleted {
+			if allDeleted || c.skipsAgreement && next.Conflicts == 0 && (second == nil || second.head > next.Last) {
 				first.Parts = first.Parts[1:]
 			} else if !someDeleted && next.First >= c.interval.Start && next.Last < limit && (c.AcceptsBlocks && next.Block != nil || c.acceptsIntact(next.Entry)) {
 				first.Parts, current = first.Parts[1:], Piece{Part: next}
+				c.conflicts.addEntry(next.Entry)
 				err = visit(&current)
 			} else {
 				err = c.descend(first)
 			}
+		case first.head == limit && (first.Points.HasRuns() || second.Points.HasRuns()):
+			current = c.makePiece(c.mergeDecodedSources(end))
+			if err := visit(&current); err != nil {
+				return err
+			}
+			continue
 		case first.head == limit: // The points of first replace those of second.
 			times, replaced := first.Points.Times, second.Points.Times
 			count := 1
@@ -201,8 +227,8 @@ func (c *Cursor) VisitPieces(end int64, visit func(*Piece) error) error {
 			second.dropPoints(count)
 			first = second
 		default:
-			count := first.Points.CountThrough(limit - 1)
-			current = Piece{Points: first.Points.Slice(0, count)}
+			count := first.Points.CountBefore(limit)
+			current = c.makePiece(first.Points.Slice(0, count))
 			first.dropPoints(count)
 			err = visit(&current)
 		}
@@ -214,7 +240,39 @@ func (c *Cursor) VisitPieces(end int64, visit func(*Piece) error) error {
 	return nil
 }
 
-// descend replaces the first part of s by its content.
+func (c *Cursor) makePiece(versions multirun.Points) Piece {
+	c.conflicts.addVersions(versions)
+	if c.YieldsVersions {
+		return Piece{Versions: versions}
+	}
+	return Piece{Points: versions.SelectPreferred(&c.preferred)}
+}
+
+// mergeDecodedSources consumes the versions before end, up to the first time for which a source would need further decoding.
+func (c *Cursor) mergeDecodedSources(end int64) multirun.Points {
+	sources := c.overlapping[:0]
+	for c.HasDataBefore(end) {
+		next := c.sources[0]
+		if len(next.Points.Times) == 0 {
+			end = next.head
+			break
+		}
+		end = min(end, next.Points.Times[len(next.Points.Times)-1]+1)
+		heap.Pop(&c.sources)
+		sources = append(sources, next)
+	}
+	slices.SortFunc(sources, func(a, b *source) int { return a.priority - b.priority })
+	c.overlapMerge.Reset(series.Interval{Start: series.MinTime, End: end}, math.MaxInt)
+	for _, s := range sources {
+		c.overlapMerge.Add(s.Points)
+		s.dropPoints(s.Points.CountBefore(end))
+		c.addSource(s)
+	}
+	c.overlapping = sources
+	return c.overlapMerge.Finish()
+}
+
+// descend replaces the first part of s, the first source, by its content.
 func (c *Cursor) descend(s *source) (err error) {
 	if err := admission.Yield(c.Loader.Ctx); err != nil {
 		return err
@@ -233,13 +291,16 @@ func (c *Cursor) descend(s *source) (err error) {
 	if last := len(c.freeBuffers) - 1; s.buffer.Times == nil && last >= 0 {
 		s.buffer, c.freeBuffers = c.freeBuffers[last], c.freeBuffers[:last]
 	}
-	if s.buffer, err = next.Decode(s.buffer); err != nil {
+	// The runs cannot change the result if they agree, and no other write overlaps them.
+	second := c.sources.getSecond()
+	includesRuns := c.YieldsVersions || next.Conflicts > 0 || second != nil && second.head <= next.Last
+	if s.buffer, err = next.DecodeVersions(s.buffer, includesRuns); err != nil {
 		return err
 	}
 	if next.IsStored() {
 		s.Parts[0].Block = nil // The list outlives the batch that holds this block.
 	}
-	s.Parts, s.Points = s.Parts[1:], c.Deletions.filterPoints(ClipPoints(s.buffer, c.interval), s.priority)
+	s.Parts, s.Points = s.Parts[1:], c.Deletions.filterPoints(s.buffer.Clip(c.interval), s.priority)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package treeread
 import (
 	"sort"
 
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/series"
@@ -83,19 +84,14 @@ func (d DeletionSet) FindCoverage(target *summary.Summary, priority int) (some, 
 }
 
 // filterPoints removes, in place, the points that deletions above priority cover.
-func (d DeletionSet) filterPoints(points series.Points, priority int) series.Points {
-	if len(d) == 0 || len(points.Times) == 0 {
+func (d DeletionSet) filterPoints(points multirun.Points, priority int) multirun.Points {
+	if len(d) == 0 {
 		return points
 	}
-	keptCount := 0
-	for index, time := range points.Times {
+	return points.DeleteTimes(func(time int64) bool {
 		if len(d) > 0 && d[0].End <= time {
 			d = d.skipBefore(time)
 		}
-		if len(d) == 0 || time < d[0].Start || d[0].Priority < priority {
-			points.Times[keptCount], points.Values[keptCount] = time, points.Values[index]
-			keptCount++
-		}
-	}
-	return points.Slice(0, keptCount)
+		return len(d) > 0 && time >= d[0].Start && d[0].Priority >= priority
+	})
 }

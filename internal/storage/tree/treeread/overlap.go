@@ -8,13 +8,14 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
 // See journal/decisions/bounded-flush.md.
 const (
-	// MaxOverlapDepth is the most runs of an overlay that a cursor keeps decoded at once.
+	// MaxOverlapDepth is the most layers of an overlay that a cursor keeps decoded at once.
 	MaxOverlapDepth = 32
 	// A pass of an overlapMerger considers at least minPassChunks chunks. It keeps
 	// 1/passPointsDivisor of their points, but no more than the limit of the Store.
@@ -23,7 +24,7 @@ const (
 	DefaultMaxPassPoints = 1 << 20
 )
 
-// prioritizedChunk is a chunk with the priority of its run.
+// prioritizedChunk is a chunk with the priority of its layer.
 type prioritizedChunk struct {
 	Part
 	priority int
@@ -36,17 +37,17 @@ type overlapMerger struct {
 	chunks    []prioritizedChunk // Those that intersect remaining, ordered by First.
 	deletions DeletionSet
 	remaining series.Interval
-	stack     mergeStack
+	stack     multirun.Merger
 	density   float64 // The points per nanosecond in the previous pass.
 }
 
-// isDeeplyOverlapped reports whether more than MaxOverlapDepth parts of runs span one time.
-func isDeeplyOverlapped(runs []Run) bool {
-	if len(runs) <= MaxOverlapDepth {
+// isDeeplyOverlapped reports whether more than MaxOverlapDepth parts of layers span one time.
+func isDeeplyOverlapped(layers []Layer) bool {
+	if len(layers) <= MaxOverlapDepth {
 		return false
 	}
 	var firstTimes, lastTimes []int64
-	for _, current := range runs {
+	for _, current := range layers {
 		for _, chunk := range current.Parts {
 			firstTimes, lastTimes = append(firstTimes, chunk.First), append(lastTimes, chunk.Last)
 		}
@@ -61,11 +62,11 @@ func isDeeplyOverlapped(runs []Run) bool {
 	return false
 }
 
-func newOverlapMerger(runs []Run, deletions DeletionSet, interval series.Interval) *overlapMerger {
+func newOverlapMerger(layers []Layer, deletions DeletionSet, interval series.Interval) *overlapMerger {
 	merger := &overlapMerger{deletions: deletions, remaining: interval}
-	for _, current := range runs {
+	for _, current := range layers {
 		if len(current.Points.Times) > 0 {
-			tail := memtable.NewChunk(current.Points.Times, current.Points.Values)
+			tail := memtable.NewChunk(current.Points)
 			current.Parts = []Part{{&treeformat.Entry{Summary: tail.Summary}, tail.Block}}
 		}
 		for _, chunk := range current.Parts {
@@ -98,8 +99,8 @@ func (m *overlapMerger) planPass() (chunkCount int, interval series.Interval) {
 	return chunkCount, interval
 }
 
-// runPass returns the next 0 to maxPoints points. They are valid until the next call.
-func (m *overlapMerger) runPass(ctx context.Context, maxPoints int) (_ series.Points, err error) {
+// runPass returns up to maxPoints of the next versions, or those of one time. They are valid until the next call.
+func (m *overlapMerger) runPass(ctx context.Context, maxPoints int) (_ multirun.Points, err error) {
 	chunkCount, interval := m.planPass()
 	chunks := slices.Clone(m.chunks[:chunkCount])
 	slices.SortFunc(chunks, func(a, b prioritizedChunk) int {
@@ -112,25 +113,25 @@ func (m *overlapMerger) runPass(ctx context.Context, maxPoints int) (_ series.Po
 	maxPoints = min(maxPoints, 1+pointCount/passPointsDivisor)
 	// Without this estimate, most of the points that a pass merges would be discarded.
 	if expectedSpan := float64(maxPoints) / m.density; expectedSpan < getSpan(interval) {
-		interval.End = interval.Start + int64(uint64(expectedSpan))
+		interval.End = interval.Start + int64(max(uint64(expectedSpan), 1))
 	}
-	m.stack.reset(interval, maxPoints)
-	var decoded series.Points
+	m.stack.Reset(interval, maxPoints)
+	var decoded multirun.Points
 	for _, chunk := range chunks {
-		if chunk.First >= m.stack.interval.End {
+		if chunk.First >= m.stack.Interval.End {
 			continue
 		}
 		if err := admission.Yield(ctx); err != nil {
-			return series.Points{}, err
+			return multirun.Points{}, err
 		}
-		if decoded, err = chunk.Decode(decoded); err != nil {
-			return series.Points{}, err
+		if decoded, err = chunk.DecodeVersions(decoded, true); err != nil {
+			return multirun.Points{}, err
 		}
-		m.stack.pushRun(m.deletions.filterPoints(ClipPoints(decoded, m.stack.interval), chunk.priority))
+		m.stack.Add(m.deletions.filterPoints(decoded.Clip(m.stack.Interval), chunk.priority))
 	}
-	points := m.stack.mergeAll()
-	m.remaining.Start = m.stack.interval.End
-	m.density = float64(len(points.Times)) / getSpan(m.stack.interval)
+	points := m.stack.Finish()
+	m.remaining.Start = m.stack.Interval.End
+	m.density = float64(len(points.Times)) / getSpan(m.stack.Interval)
 	isConsumed := func(chunk prioritizedChunk) bool { return chunk.Last < m.remaining.Start }
 	kept := slices.DeleteFunc(m.chunks[:chunkCount], isConsumed)
 	m.chunks = m.chunks[chunkCount-len(kept):]
@@ -139,74 +140,3 @@ func (m *overlapMerger) runPass(ctx context.Context, maxPoints int) (_ series.Po
 }
 
 func getSpan(interval series.Interval) float64 { return float64(uint64(interval.End - interval.Start)) }
-
-// mergeStack merges sorted runs of points. For one time, the later run wins. It
-// lowers interval.End as far as needed for a result of at most maxPoints.
-type mergeStack struct {
-	interval  series.Interval
-	maxPoints int
-	points    series.Points // The runs, of which each is over twice as long as the next.
-	starts    []int         // The index in points of each run.
-	spare     series.Points // The reusable memory of mergeTopRuns.
-}
-
-func (s *mergeStack) reset(interval series.Interval, maxPoints int) {
-	s.interval, s.maxPoints = interval, maxPoints
-	s.points, s.starts = s.points.Slice(0, 0), s.starts[:0]
-}
-
-func (s *mergeStack) pushRun(points series.Points) {
-	s.starts = append(s.starts, len(s.points.Times))
-	AppendPoints(&s.points, points)
-	for top := len(s.starts) - 1; top > 0; top-- {
-		if s.starts[top]-s.starts[top-1] > 2*(len(s.points.Times)-s.starts[top]) {
-			return
-		}
-		s.mergeTopRuns()
-	}
-}
-
-func (s *mergeStack) mergeAll() series.Points {
-	for len(s.starts) > 1 {
-		s.mergeTopRuns()
-	}
-	return s.points
-}
-
-// mergeTopRuns replaces the last two runs by one.
-func (s *mergeStack) mergeTopRuns() {
-	top := len(s.starts) - 1
-	start, middle := s.starts[top-1], s.starts[top]
-	s.spare = s.spare.Slice(0, 0)
-	AppendPoints(&s.spare, ClipPoints(s.points.Slice(start, middle), s.interval))
-	newer := ClipPoints(s.points.Slice(middle, len(s.points.Times)), s.interval)
-	count := mergePoints(s.points.Slice(start, len(s.points.Times)), s.spare, newer)
-	if count > s.maxPoints {
-		count, s.interval.End = s.maxPoints, s.points.Times[start+s.maxPoints]
-	}
-	s.points, s.starts = s.points.Slice(0, start+count), s.starts[:top]
-}
-
-// mergePoints writes the union of older and newer to output, and returns its
-// length. newer may be a part of output that starts at or after len(older.Times).
-func mergePoints(output, older, newer series.Points) (count int) {
-	olderIndex, newerIndex := 0, 0
-	for ; olderIndex < len(older.Times) && newerIndex < len(newer.Times); count++ {
-		olderTime, newerTime := older.Times[olderIndex], newer.Times[newerIndex]
-		if olderTime <= newerTime {
-			output.Times[count], output.Values[count] = olderTime, older.Values[olderIndex]
-			olderIndex++
-		}
-		if newerTime <= olderTime {
-			output.Times[count], output.Values[count] = newerTime, newer.Values[newerIndex]
-			newerIndex++
-		}
-	}
-	rest := older.Slice(olderIndex, len(older.Times))
-	if len(rest.Times) == 0 {
-		rest = newer.Slice(newerIndex, len(newer.Times))
-	}
-	copy(output.Times[count:], rest.Times)
-	copy(output.Values[count:], rest.Values)
-	return count + len(rest.Times)
-}

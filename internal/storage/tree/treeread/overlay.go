@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
@@ -69,22 +70,29 @@ type Part struct {
 	Block []byte
 }
 
+// DecodeVersions is memtable.Chunk.DecodeVersions.
+func (p Part) DecodeVersions(reuse multirun.Points, includesRuns bool) (multirun.Points, error) {
+	chunk := memtable.Chunk{Summary: p.Summary, Block: p.Block}
+	return chunk.DecodeVersions(reuse, includesRuns)
+}
+
+// Decode is memtable.Chunk.Decode.
 func (p Part) Decode(reuse series.Points) (series.Points, error) {
 	chunk := memtable.Chunk{Summary: p.Summary, Block: p.Block}
 	return chunk.Decode(reuse)
 }
 
-// Run is a sequence of writes with increasing times: either parts or points.
-type Run struct {
-	priority int // For one timestamp, the highest priority wins.
+// Layer is a sequence of writes with increasing times: either parts or points.
+type Layer struct {
+	priority int // A higher priority is a later write.
 	Parts    []Part
-	Points   series.Points
+	Points   multirun.Points
 }
 
 // Overlay is the immutable, indexed form of the deltas of a stream.
 type Overlay struct {
 	identityChange
-	Runs      []Run
+	Layers    []Layer
 	Deletions DeletionSet
 }
 
@@ -104,47 +112,47 @@ func NewOverlay(deltas []memtable.Delta) *Overlay {
 			if index == len(chunks) {
 				break
 			}
-			if !result.canExtendRun(priority, chunks[index].First) {
+			if !result.canExtendLayer(priority, chunks[index].First) {
 				priority++
-				result.Runs = append(result.Runs, Run{priority: priority})
+				result.Layers = append(result.Layers, Layer{priority: priority})
 			}
 			entries[index].Summary = chunks[index].Summary
-			last := &result.Runs[len(result.Runs)-1]
+			last := &result.Layers[len(result.Layers)-1]
 			last.Parts = append(last.Parts, Part{&entries[index], chunks[index].Block})
 		}
 		if tail := delta.DecodeTail(); len(tail.Times) > 0 {
 			priority++
-			result.Runs = append(result.Runs, Run{priority: priority, Points: tail})
+			result.Layers = append(result.Layers, Layer{priority: priority, Points: tail})
 		}
 	}
 	result.Deletions = NewDeletionSet(slices.Clip(deletions))
-	for index := range result.Runs {
-		current := &result.Runs[index]
+	for index := range result.Layers {
+		current := &result.Layers[index]
 		current.Points = result.Deletions.filterPoints(current.Points, current.priority)
 	}
 	return result
 }
 
-// SelectRuns returns the runs with only the parts and the points that intersect interval. None is empty.
-func (o *Overlay) SelectRuns(interval series.Interval) (runs []Run) {
-	for _, current := range o.Runs {
+// SelectLayers returns the layers with only the parts and the points that intersect interval. None is empty.
+func (o *Overlay) SelectLayers(interval series.Interval) (layers []Layer) {
+	for _, current := range o.Layers {
 		parts := current.Parts
 		end := sort.Search(len(parts), func(index int) bool { return parts[index].First >= interval.End })
 		start := sort.Search(end, func(index int) bool { return parts[index].Last >= interval.Start })
-		current.Parts, current.Points = parts[start:end], ClipPoints(current.Points, interval)
+		current.Parts, current.Points = parts[start:end], current.Points.Clip(interval)
 		if len(current.Parts) > 0 || len(current.Points.Times) > 0 {
-			runs = append(runs, current)
+			layers = append(layers, current)
 		}
 	}
-	return runs
+	return layers
 }
 
-// canExtendRun reports whether the latest mutation, with priority, is a run of
+// canExtendLayer reports whether the latest mutation, with priority, is a layer of
 // chunks that ends before time.
-func (o *Overlay) canExtendRun(priority int, time int64) bool {
-	if len(o.Runs) == 0 {
+func (o *Overlay) canExtendLayer(priority int, time int64) bool {
+	if len(o.Layers) == 0 {
 		return false
 	}
-	last := &o.Runs[len(o.Runs)-1]
+	last := &o.Layers[len(o.Layers)-1]
 	return last.priority == priority && len(last.Parts) > 0 && last.Parts[len(last.Parts)-1].Last < time
 }

@@ -161,6 +161,7 @@ func (c *Cursor) visitPendingPieces(end int64, visit func(*Piece) error) error {
 	return c.pending.visitSections(ctx, interval, false, func(next section) error {
 		inner := next.reader.newCursor(ctx, next.interval, c.acceptsIntact)
 		inner.isScan, inner.AcceptsBlocks, inner.readAhead = c.isScan, c.AcceptsBlocks, c.readAhead
+		inner.YieldsVersions, inner.skipsAgreement, inner.conflicts = c.YieldsVersions, c.skipsAgreement, c.conflicts
 		return inner.VisitPieces(next.interval.End, visit)
 	})
 }

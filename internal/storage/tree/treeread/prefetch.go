@@ -28,6 +28,9 @@ func (r readAhead) allows(pointCount, span uint64) bool {
 // needsContent predicts whether the cursor will descend into target. It ignores
 // the writes of the overlay, for which loadBatch is called on demand.
 func (c *Cursor) needsContent(target *treeformat.Entry) bool {
+	if c.skipsAgreement && target.Conflicts == 0 {
+		return false
+	}
 	someDeleted, allDeleted := c.Deletions.FindCoverage(&target.Summary, TreePriority)
 	return !allDeleted && (someDeleted || target.First < c.interval.Start || target.Last >= c.interval.End || !c.acceptsIntact(target))
 }

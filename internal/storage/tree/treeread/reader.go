@@ -44,6 +44,8 @@ type Reader struct {
 	scanPoints uint64
 	// pending, if not nil, replaces root, tops and changes.
 	pending *pendingStream
+	// conflicts is set by WatchConflicts.
+	conflicts *conflictWatch
 }
 
 // OpenStream returns a reader of the stream id in state, or an error with
@@ -145,7 +147,7 @@ func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
 func (r *Reader) newCursor(ctx context.Context, interval series.Interval, acceptsIntact func(*treeformat.Entry) bool) *Cursor {
 	c := NewCursor(r.Store.NewLoader(ctx), r.Changes, interval, acceptsIntact)
 	c.AddEntries(r.Tops)
-	c.pending = r.pending
+	c.pending, c.conflicts = r.pending, r.conflicts
 	return c
 }
 
@@ -203,14 +205,22 @@ func (r *Reader) Latest(ctx context.Context) (series.Point, error) {
 // Nearest returns the point next to time in direction, or an error with
 // series.CodeNotFound.
 func (r *Reader) Nearest(ctx context.Context, time int64, direction series.Direction) (point series.Point, err error) {
+	point, _, err = r.NearestWithConflict(ctx, time, direction)
+	return point, err
+}
+
+// NearestWithConflict is Nearest, and also reports whether another run has a different value at the time of the point.
+func (r *Reader) NearestWithConflict(ctx context.Context, time int64, direction series.Direction) (point series.Point, _ bool, err error) {
 	if point.Time, err = r.FindNearestTime(ctx, time, direction); err != nil {
-		return point, err
+		return point, false, err
 	}
-	err = r.Raw(ctx, series.Interval{Start: point.Time, End: point.Time + 1}, func(points series.Points) error {
+	interval := series.Interval{Start: point.Time, End: point.Time + 1}
+	r, hasConflicts := r.WatchConflicts(interval)
+	err = r.Raw(ctx, interval, func(points series.Points) error {
 		point.Value = points.Values[0]
 		return nil
 	})
-	return point, err
+	return point, hasConflicts(), err
 }
 
 // FindNearestTime returns the time of the result of Nearest. A summary often has it.
@@ -242,6 +252,9 @@ func (p *Piece) GetSpan() (first, last int64) {
 	if p.Entry != nil {
 		return p.First, p.Last
 	}
+	if times := p.Versions.Times; len(times) > 0 {
+		return times[0], times[len(times)-1]
+	}
 	return p.Points.Times[0], p.Points.Times[len(p.Points.Times)-1]
 }
 
@@ -272,7 +285,7 @@ func (r *Reader) findTimeBefore(ctx context.Context, end int64) (time int64, fou
 		consider(r.Tops[index].First)
 		consider(r.Tops[index].Last)
 	}
-	for _, current := range r.Changes.Runs {
+	for _, current := range r.Changes.Layers {
 		for _, chunk := range current.Parts {
 			consider(chunk.Last)
 		}

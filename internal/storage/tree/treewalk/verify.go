@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -79,6 +80,7 @@ type verifier struct {
 	// The check covers the subtrees that overlap intervals, which are disjoint and in time order.
 	intervals []series.Interval
 	points    series.Points
+	versions  multirun.Points
 }
 
 func (v *verifier) selectStream(stream series.Stream) *verifier {
@@ -226,6 +228,12 @@ func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte, base []tree
 			return err
 		}
 		actual = summary.Compute(v.points.Times, v.points.Values)
+		if multirun.BlockHasRuns(blob) {
+			if v.versions, err = (treeread.Part{Entry: target, Block: blob}).DecodeVersions(v.versions, true); err != nil {
+				return err
+			}
+			actual.Conflicts = v.versions.CountConflicts()
+		}
 	} else if children, err = treeformat.ParseNode(blob, target.Height); err != nil {
 		return blobio.NewCorruptionError(&target.Pointer, err)
 	}

@@ -1,0 +1,109 @@
+package memtable
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Writes of different runs commute, so each run has its own tail, however they are interleaved. All of these
+// tails are compressed together, which stores equal values once. That happens when one of them is full,
+// or at maxRunTails, so that a producer with a new run for each frame does not get a chunk for each point.
+const (
+	maxRunTails = 64
+	// maxRunTailPoints bounds the points in all tails of a buffer.
+	maxRunTailPoints = 4 * ChunkPoints
+	runTailBytes     = 2 * int(unsafe.Sizeof(runTail{})) // With the spare capacity of the list.
+)
+
+// runTail holds the newest points of one run in the tail of log.
+type runTail struct {
+	run series.RunID
+	log Buffer
+}
+
+// AppendRun is Append for points of a run, which replace no points of other runs. run must not be zero.
+func (b *Buffer) AppendRun(run series.RunID, times []int64, values []float64) {
+	if !b.hasRunTails {
+		b.sealTail()
+		b.tail = nil
+	}
+	for len(times) > 0 {
+		log := b.openRunTail(run)
+		previousBytes := cap(log.tail)
+		count := min(len(times), int(log.tailLimit-log.tailCount))
+		log.appendToTail(times[:count], values[:count])
+		times, values = times[count:], values[count:]
+		b.sealedBytes += cap(log.tail) - previousBytes
+		b.sealed.runTailPoints += count
+		if log.tailCount == log.tailLimit || b.sealed.runTailPoints >= maxRunTailPoints || len(b.sealed.runTails) == maxRunTails {
+			b.sealTail()
+		}
+	}
+}
+
+// openRunTail returns the log of run, which has room for a point.
+func (b *Buffer) openRunTail(run series.RunID) *Buffer {
+	sealed := b.getSealed()
+	for index := range sealed.runTails {
+		if sealed.runTails[index].run == run {
+			return &sealed.runTails[index].log
+		}
+	}
+	log := Buffer{jitter: b.jitter, tailLimit: ChunkPoints}
+	if len(sealed.chunks) == 0 {
+		log.tailLimit = b.getFirstTailLimit()
+	}
+	sealed.runTails, b.hasRunTails = append(sealed.runTails, runTail{run, log}), true
+	b.sealedBytes += runTailBytes
+	return &sealed.runTails[len(sealed.runTails)-1].log
+}
+
+func (b *Buffer) sealRunTails() {
+	b.setChunks(appendRunTailChunks(b.sealed.chunks, b.sealed.runTails))
+	for index := range b.sealed.runTails {
+		b.sealedBytes -= runTailBytes + cap(b.sealed.runTails[index].log.tail)
+	}
+	b.sealed.runTails, b.sealed.runTailPoints, b.hasRunTails = nil, 0, false
+}
+
+func cloneRunTails(tails []runTail) []runTail {
+	clones := slices.Clone(tails)
+	for index := range clones {
+		clones[index].log.tail = slices.Clone(clones[index].log.tail)
+	}
+	return clones
+}
+
+// mergeRunTails returns the versions in tails, in the memory of the workspace.
+func (w *workspace) mergeRunTails(tails []runTail) multirun.Points {
+	w.merger.Reset(series.AllTime, math.MaxInt)
+	for index := range tails {
+		points := multirun.NewOrdinary(w.decodeTail(tails[index].log.tail, int(tails[index].log.tailCount)))
+		points.Runs = w.runs[:len(points.Times)]
+		for pointIndex := range points.Runs {
+			points.Runs[pointIndex] = tails[index].run
+		}
+		if len(tails) == 1 {
+			return points
+		}
+		w.merger.Add(points)
+	}
+	return w.merger.Finish()
+}
+
+func appendRunTailChunks(chunks []Chunk, tails []runTail) []Chunk {
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	return appendChunks(chunks, space.mergeRunTails(tails))
+}
+
+func decodeRunTails(tails []runTail) (points multirun.Points) {
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	points.Append(space.mergeRunTails(tails))
+	return points
+}
