@@ -186,6 +186,7 @@ func newSettings(ctx context.Context, config Config, policy access.Policy) (*emb
 	// Each member applies its own limit to the log, so one that depended on --peers would let their memberships diverge.
 	settings.MaxLearners = math.MaxInt32
 	settings.EnableGRPCGateway = false
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuseOutdatedJoin)}
 	settings.PeerTLSInfo = config.peerTLS
 	logger, err := newLogger()
 	if err != nil {

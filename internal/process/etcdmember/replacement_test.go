@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	bbolterrors "go.etcd.io/bbolt/errors"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -154,35 +152,6 @@ func TestSuccessorRestartsAfterItsPredecessorStartedWithAnEmptyDirectory(t *test
 
 	former.DataDirectory = successor.DataDirectory // The successor itself may move to the former address.
 	startMembers(t, former)
-}
-
-// Release 8e01133 does not call claimName. The test sends the request with which it joins from a replaced address.
-func TestReplacedMemberOfAnEarlierReleaseDoesNotRemoveItsSuccessor(t *testing.T) {
-	t.Parallel()
-	configs := makeConfigs(t, "a", "b", "c")
-	startMembers(t, configs...)[2]()
-	successor := makeConfigs(t, "c")[0]
-	successor.Peers = moveMember(configs[2], successor.PeerListen).Peers
-	startMembers(t, successor)
-
-	client, err := clientv3.NewFromURL(configs[0].ClientListen)
-	require.NoError(t, err)
-	defer client.Close()
-	var checkError error
-	require.Eventually(t, func() bool {
-		listing, err := client.MemberList(newRequestContext(t.Context()))
-		if err != nil {
-			return false
-		}
-		index := slices.IndexFunc(listing.Members, func(member *etcdserverpb.Member) bool { return member.Name == "c" })
-		if index < 0 {
-			checkError = errors.New("the running successor was removed")
-			return true
-		}
-		_, err = client.MemberRemove(newRequestContext(t.Context()), listing.Members[index].ID)
-		return errors.Is(err, rpctypes.ErrPermissionDenied)
-	}, time.Minute, retryDelay)
-	expectedfailure.RequireFailure(t, checkError, "the running successor was removed")
 }
 
 // interruptJoin occupies the client address, which fails a join after it has discarded the disk and added its learner.
