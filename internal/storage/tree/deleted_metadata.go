@@ -62,11 +62,11 @@ func listDeletedMetadata(stored *series.Stream, deltas []memtable.Delta) []memta
 }
 
 // groupDeletedMetadata returns the records after since by stream.
-func groupDeletedMetadata(history *treeformat.ChangeHistory, since treeformat.Version) map[series.StreamID][]memtable.Tag {
-	byID := map[series.StreamID][]memtable.Tag{}
+func groupDeletedMetadata(history *treeformat.ChangeHistory, since treeformat.Version) map[series.StreamID][]treeformat.FormerTag {
+	byID := map[series.StreamID][]treeformat.FormerTag{}
 	for _, record := range history.DeletedMetadata {
 		if record.Version > since {
-			byID[record.ID] = append(byID[record.ID], record.Tag)
+			byID[record.ID] = append(byID[record.ID], record)
 		}
 	}
 	return byID

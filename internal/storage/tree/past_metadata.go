@@ -7,7 +7,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
-	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,13 +18,20 @@ type pastMetadata struct {
 	tags []memtable.Tag
 }
 
-// OmitUnmatchedDeletions omits those of deleted that are known not to have matched filter after since.
-// Before format version 3, it can miss the tags that a stream lost before its deletion.
-// state must have no pending mutations.
+// OmitUnmatchedDeletions omits those of deleted that have not matched filter after since. It fails with series.CodeNotFound if
+// that depends on the unknown tags of a deletion after requiredSince, which is at least since. state must have no pending mutations.
 func (s *Store) OmitUnmatchedDeletions(
-	ctx context.Context, state treeread.RangeState, since treeformat.Version, filter series.StreamFilter, deleted []series.Stream,
-) ([]series.Stream, error) {
-	pastByID, err := s.findPastMetadata(ctx, state, series.ListIDs(deleted), since)
+	ctx context.Context, state treeread.RangeState, since, requiredSince treeformat.Version, filter series.StreamFilter, deleted []series.Stream,
+) (matched []series.Stream, _ error) {
+	state, err := s.ResolveDeferredIdentities(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	root, stored, err := s.LoadRoot(ctx, state.Root)
+	if err != nil || since < stored.History.Horizon {
+		return deleted, err
+	}
+	metadata, err := s.NewLoader(ctx).LoadMetadata(&root)
 	if err != nil {
 		return nil, err
 	}
@@ -33,101 +39,43 @@ func (s *Store) OmitUnmatchedDeletions(
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(deleted, func(stream series.Stream) bool {
-		past := pastByID[stream.ID]
-		if past == nil {
-			return false
-		}
-		for _, tag := range past.tags {
-			formerTags[StreamTag{ID: stream.ID, Tag: tag}] = true
-		}
-		return !slices.ContainsFunc(append(past.names, stream.Name), func(name string) bool {
-			return formerTags.MatchesFilter(series.Stream{ID: stream.ID, Name: name}, filter)
-		})
-	}), nil
-}
-
-// findPastMetadata omits those of ids whose past after since is not completely known.
-// The result need not have the tags that ListFormerTags returns. state must have no pending mutations.
-func (s *Store) findPastMetadata(
-	ctx context.Context, state treeread.RangeState, ids []series.StreamID, since treeformat.Version,
-) (map[series.StreamID]*pastMetadata, error) {
-	state, err := s.ResolveDeferredIdentities(ctx, state)
-	if err != nil {
-		return nil, err
-	}
-	root, stored, err := s.LoadRoot(ctx, state.Root)
-	if err != nil || since < stored.History.Horizon {
-		return nil, err
-	}
-	metadata, err := s.NewLoader(ctx).LoadMetadata(&root)
-	if err != nil {
-		return nil, err
-	}
-	var records []treeformat.UndoRecord
 	recorded := groupDeletedMetadata(&stored.History, since)
-	needsUndoLog := func(id series.StreamID) bool {
-		return stored.History.Deletions[id].StreamVersion > since && recorded[id] == nil
-	}
-	if slices.ContainsFunc(ids, needsUndoLog) {
-		if records, _, err = s.NewLoader(ctx).LoadUndoRecords(&root); err != nil {
-			return nil, err
+	for _, stream := range deleted {
+		past := pastMetadata{names: []string{stream.Name}}
+		past.addStream(treeread.FindMetadata(metadata, stream.ID))
+		unknownVersion := past.addRecords(recorded[stream.ID], stored.History.Deletions[stream.ID].StreamVersion)
+		isComplete := past.addDeltas(state.Deltas[stream.ID]) && unknownVersion <= requiredSince
+		switch {
+		case past.matchesFilter(stream.ID, formerTags, filter) || (!isComplete && len(filter.Tags)+len(filter.Comparisons) == 0):
+			matched = append(matched, stream)
+		case !isComplete:
+			return nil, series.Errorf(series.CodeNotFound, "the cursor or snapshot has expired for a selection by tag: it precedes a deletion "+
+				"whose tags are not recorded, as before format version 4 or after a repair; start from a later one, or select by name")
 		}
 	}
-	byID, logs := map[series.StreamID]*pastMetadata{}, groupByStream(records)
-	for _, id := range ids {
-		past := new(pastMetadata)
-		past.addStream(treeread.FindMetadata(metadata, id))
-		isComplete := past.addDeltas(state.Deltas[id]) && past.addDeletedMetadata(recorded[id])
-		if isComplete && needsUndoLog(id) {
-			isComplete, err = past.addUndoRecords(s.NewLoader(ctx), logs[id], since)
-			if err != nil && !series.HasCode(err, series.CodeDataLoss) {
-				return nil, err
-			}
-		}
-		if isComplete {
-			byID[id] = past
-		}
-	}
-	return byID, nil
+	return matched, nil
 }
 
-// addUndoRecords reads log backward, up to a record with a leaf that is as old as since. That leaf proves that no earlier deletion follows since.
-func (p *pastMetadata) addUndoRecords(loader *treeload.Loader, log streamLog, since treeformat.Version) (isComplete bool, _ error) {
-	for _, record := range slices.Backward(log) {
-		if !slices.ContainsFunc(record.Deletions, func(deletion treeformat.LoggedDeletion) bool { return deletion.DeletesStream }) {
-			continue
-		}
-		deltas, err := treeload.LoadParsed(loader, &record.Deltas, treeformat.ParseDeltas)
-		if err != nil || record.Stream.Name == "" || !p.addDeltas(deltas) {
-			return false, err
-		}
-		for _, delta := range deltas {
-			p.addChangedKeys(delta)
-		}
-		p.addStream(&record.Stream)
-		if hasOldLeaf, err := findOldLeaf(loader, record.Tops, since); hasOldLeaf || err != nil {
-			return hasOldLeaf, err
-		}
+// matchesFilter adds the tags of p to formerTags.
+func (p *pastMetadata) matchesFilter(id series.StreamID, formerTags FormerTagSet, filter series.StreamFilter) bool {
+	for _, tag := range p.tags {
+		formerTags[StreamTag{ID: id, Tag: tag}] = true
 	}
-	return false, nil
+	return slices.ContainsFunc(p.names, func(name string) bool { return formerTags.MatchesFilter(series.Stream{ID: id, Name: name}, filter) })
 }
 
-// findOldLeaf reports whether a node of tops has a leaf that is as old as since. An undo record omits the versions of tops themselves.
-func findOldLeaf(loader *treeload.Loader, tops []treeformat.Entry, since treeformat.Version) (bool, error) {
-	for _, top := range tops {
-		if top.Height == 0 {
-			continue
-		}
-		contents, err := loader.LoadEntries([]*treeformat.Entry{&top}, false)
-		if err != nil {
-			return false, err
-		}
-		if slices.ContainsFunc(contents[0].Children, func(child treeformat.Entry) bool { return child.Versions.Oldest <= since }) {
-			return true, nil
+// addRecords takes the DeletedMetadata of a stream whose last flushed deletion has deletionVersion.
+// It returns the version of the last deletion whose metadata is unknown, or 0.
+func (p *pastMetadata) addRecords(records []treeformat.FormerTag, deletionVersion treeformat.Version) (unknownVersion treeformat.Version) {
+	if len(records) == 0 {
+		return deletionVersion
+	}
+	for _, record := range records {
+		if !p.addDeletedMetadata([]memtable.Tag{record.Tag}) {
+			unknownVersion = record.Version
 		}
 	}
-	return false, nil
+	return unknownVersion
 }
 
 // addDeltas takes deltas with their replaced tags.

@@ -73,5 +73,5 @@ func (s *service) listDeletedStreams(
 	if err != nil || len(deleted) == 0 || len(request.Tags) == 0 {
 		return deleted, err
 	}
-	return s.store.OmitUnmatchedDeletions(ctx, state, version, series.StreamFilter{Tags: request.Tags}, deleted)
+	return s.store.OmitUnmatchedDeletions(ctx, state, version, version, series.StreamFilter{Tags: request.Tags}, deleted)
 }

@@ -49,7 +49,7 @@ func (s *session) listRange(ctx context.Context, start rangeStart, state tree.Ra
 		return nil, err
 	}
 	// An earlier catch-up can have sent a deletion after versions.Committed, and have ended before the points that follow it.
-	candidates, err := s.listDeletedStreams(ctx, state, listing.versions.Committed, listing.selected)
+	candidates, err := s.listDeletedStreams(ctx, state, listing.versions.Committed, listing.versions.Since, listing.selected)
 	if err != nil {
 		return nil, err
 	}
@@ -62,13 +62,14 @@ func (s *session) listRange(ctx context.Context, start rangeStart, state tree.Ra
 	if err != nil {
 		return nil, err
 	}
-	listing.deleted, err = s.listDeletedStreams(ctx, state, listing.versions.Since, slices.Concat(listing.selected, listing.recreated))
+	listing.deleted, err = s.listDeletedStreams(ctx, state, listing.versions.Since, listing.versions.Since, slices.Concat(listing.selected, listing.recreated))
 	return listing, err
 }
 
 // listDeletedStreams returns the streams, apart from omitted, that may have matched before a deletion after since.
+// It fails if the tags of a deletion after requiredSince are unknown.
 func (s *session) listDeletedStreams(
-	ctx context.Context, state tree.RangeState, since tree.Version, omitted []series.Stream,
+	ctx context.Context, state tree.RangeState, since, requiredSince tree.Version, omitted []series.Stream,
 ) ([]series.Stream, error) {
 	deleted, err := s.Trees.ListDeletedStreams(ctx, state, since)
 	if err != nil || len(deleted) == 0 {
@@ -81,7 +82,7 @@ func (s *session) listDeletedStreams(
 	if len(deleted) == 0 || len(s.selection.ids) > 0 {
 		return deleted, nil
 	}
-	return s.Trees.OmitUnmatchedDeletions(ctx, state, since, s.selection.filter, deleted)
+	return s.Trees.OmitUnmatchedDeletions(ctx, state, since, requiredSince, s.selection.filter, deleted)
 }
 
 // listDeselectedStreams returns the streams, apart from omitted, that may have matched and have a flushed deletion after since.
