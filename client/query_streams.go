@@ -59,7 +59,7 @@ func (c *Client) FindStreamsWithOwnIDs(ctx context.Context, filter series.Stream
 }
 
 // SearchDeletedStreams is SearchStreams for the streams that were deleted after the snapshot called since. They have no tags,
-// and match any filter.Tags that they may have had. A node of a release up to 8e01133 returns its existing streams instead.
+// and match any filter.Tags that they may have had.
 func (c *Client) SearchDeletedStreams(ctx context.Context, since, search string, filter series.StreamFilter, limit int,
 ) (streams []series.Stream, matchCount int, err error) {
 	origin, err := c.GetSnapshot(ctx, since)
@@ -84,6 +84,7 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 	}
 	after := series.Stream{ID: filter.After.ID, Name: filter.After.BaseName()}
 	var mutex sync.Mutex
+	mayIgnoreOptions := false
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
 			Search: search, After: pb.NewStream(after), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID),
@@ -100,6 +101,7 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		mayIgnoreOptions = mayIgnoreOptions || !response.SupportsComparisons // A reply of 0.4.0 looks like that of an older node.
 		for _, stream := range response.Streams {
 			streams = append(streams, stream.ToSeries().WithCanonicalName())
 		}
@@ -108,10 +110,25 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 		}
 		return nil
 	})
+	if err == nil && mayIgnoreOptions && options.deletedSince != 0 {
+		err = c.requireSupportedServers(ctx)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
 	return series.SortStreams(streams, limit), matchCount, nil
+}
+
+var errOutdatedServers = series.Errorf(series.CodeInvalid, "this query needs servers of release 0.4.0 or later; upgrade and finalize the cluster")
+
+// requireSupportedServers fails unless the format version excludes every node before 0.4.0.
+func (c *Client) requireSupportedServers(ctx context.Context) error {
+	const formatVersionOfRelease = 4
+	status, err := c.Status(ctx)
+	if err == nil && status.FormatVersion < formatVersionOfRelease {
+		return errOutdatedServers
+	}
+	return err
 }
 
 // callAllRanges is a routedCall with one item for each range.

@@ -3,12 +3,10 @@ package client
 import (
 	"context"
 	"iter"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -48,31 +46,13 @@ func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interva
 				part.Data, err = page.Data.Windows.ToSeries()
 			}
 			if err == nil && !c.usesArithmeticMeans && !page.Data.Windows.GetSupportsCircularMeans() {
-				err = c.discardWrappedMeans(ctx, ids[page.StreamIndex], part.Data)
+				err = errOutdatedServers
 			}
 			if !yield(part, err) || err != nil {
 				return
 			}
 		}
 	}
-}
-
-// discardWrappedMeans replaces by NaN the arithmetic statistics that a node of an earlier release returns at a wrap.
-func (c *Client) discardWrappedMeans(ctx context.Context, id series.StreamID, windows []series.Window) error {
-	if !slices.ContainsFunc(windows, angle.MayContainWrapInAnyUnit) {
-		return nil
-	}
-	streams, err := c.Describe(ctx, []series.StreamID{id})
-	if err != nil || streams[0] == nil {
-		return err
-	}
-	fullTurn := angle.InferFullTurn(*streams[0])
-	for index, window := range windows {
-		if angle.MayContainWrap(window, fullTurn) {
-			windows[index].Mean, windows[index].StdDev = math.NaN(), math.NaN()
-		}
-	}
-	return nil
 }
 
 // WithArithmeticMeans returns a Client whose windows have the arithmetic statistics of angles

@@ -27,12 +27,10 @@ func callWithTickets[Service, Request, Response any](ctx context.Context, c *Cli
 	var previous *pb.CallTicket
 	sendAttempt := func(node ticketedService[Service], ctx context.Context, _ struct{}) (response Response, _ error) {
 		ticket, err := node.tickets.IssueTicket(ctx, &pb.IssueTicketRequest{Previous: previous})
-		// A node of an earlier release lacks the service, and permits unknown paths only to administrators.
-		if err == nil {
-			previous = ticket
-		} else if code := connect.CodeOf(err); code != connect.CodeUnimplemented && code != connect.CodePermissionDenied {
+		if err != nil {
 			return response, err
 		}
+		previous = ticket
 		return method(node.service, ctx, newRequest(ticket))
 	}
 	return callServiceOnAnyNode(ctx, c, firstNode, newServices, sendAttempt, struct{}{})

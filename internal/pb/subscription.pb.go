@@ -254,7 +254,7 @@ type SubscribeResponse struct {
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The progress of ranges that are not live. An incomplete catch-up is reported only with `permits_version3`.
 	CatchUps []*CatchUp `protobuf:"bytes,6,rep,name=catch_ups,json=catchUps,proto3" json:"catch_ups,omitempty"`
-	// The cluster has format version 3, so every node accepts catch-ups, and cursors that record them.
+	// Always true. A client of release 0.4.0 records its catch-ups in a cursor only after it has seen that.
 	PermitsVersion3 bool `protobuf:"varint,7,opt,name=permits_version3,json=permitsVersion3,proto3" json:"permits_version3,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -67,7 +67,7 @@ func (x *IssueTicketRequest) GetPrevious() *CallTicket {
 }
 
 // CallTicket has the config store revisions at which one attempt of a call may take effect.
-// A node gives a call without a ticket the one that it would issue when the call arrives.
+// A node refuses a call without its ticket.
 type CallTicket struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`

@@ -244,7 +244,6 @@ func (l *link) applyResponse(response *pb.SubscribeResponse, mutations []queuedM
 		s.hasUnrecordedCatchUp = true
 		l.findLowestWaiting()
 	}
-	s.permitsDetail = s.permitsDetail || response.PermitsVersion3
 	s.advanceCursor(l)
 	s.hasResponse = true
 	s.responded.Notify()

@@ -27,7 +27,7 @@ func (s *Subscriber) advanceCursor(advanced *link) {
 		hasWaitingRange = hasWaitingRange || other.lowestWaiting != stamp.End
 	}
 	s.cursor = s.cursor.advance(lowest)
-	if s.isDetailDue(hasWaitingRange) && s.permitsDetail && !s.cursor.Stamp.IsZero() {
+	if s.isDetailDue(hasWaitingRange) && !s.cursor.Stamp.IsZero() {
 		s.updateDetail()
 	}
 }

@@ -79,32 +79,30 @@ func TestCursorOfALargeClusterIsBoundedAndAdvancesWithEachConnection(t *testing.
 	})
 }
 
-func TestCursorRecordsTheRangesThatAreAheadOnlyFromFormatVersion3(t *testing.T) {
-	for _, permitsVersion3 := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			route := producer.Route{Owner: &producer.Owner{Address: "node"}}
-			response := &pb.SubscribeResponse{
-				JoinedRanges: []uint32{0}, JoinedEpochs: []uint64{1}, Progress: &pb.Stamp{EpochSum: 2}, PermitsVersion3: permitsVersion3,
-			}
-			s, err := Start(t.Context(), Config{
-				Scheduler: task.System, ClusterID: testClusterID, Cursor: formatCursor(testClusterID, Cursor{Stamp: stamp.Stamp{EpochSum: 1}}),
-				WatchRoutes: func() (*producer.RouteTable, <-chan struct{}) {
-					return producer.NewRouteTable([]producer.Route{route, route}), nil
-				},
-				Subscribe: func(ctx context.Context, _ string, _ *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error) error {
-					err := consume(response)
-					<-ctx.Done()
-					return err
-				},
-			})
-			require.NoError(t, err)
-			batch, err := s.Next(t.Context())
-			require.NoError(t, err)
-			cursor, err := ParseCursor(testClusterID, batch.Cursor)
-			require.NoError(t, err)
-			require.Equal(t, permitsVersion3, cursor.detail != nil)
+func TestCursorRecordsTheRangesThatAreAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		route := producer.Route{Owner: &producer.Owner{Address: "node"}}
+		response := &pb.SubscribeResponse{
+			JoinedRanges: []uint32{0}, JoinedEpochs: []uint64{1}, Progress: &pb.Stamp{EpochSum: 2},
+		}
+		s, err := Start(t.Context(), Config{
+			Scheduler: task.System, ClusterID: testClusterID, Cursor: formatCursor(testClusterID, Cursor{Stamp: stamp.Stamp{EpochSum: 1}}),
+			WatchRoutes: func() (*producer.RouteTable, <-chan struct{}) {
+				return producer.NewRouteTable([]producer.Route{route, route}), nil
+			},
+			Subscribe: func(ctx context.Context, _ string, _ *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error) error {
+				err := consume(response)
+				<-ctx.Done()
+				return err
+			},
 		})
-	}
+		require.NoError(t, err)
+		batch, err := s.Next(t.Context())
+		require.NoError(t, err)
+		cursor, err := ParseCursor(testClusterID, batch.Cursor)
+		require.NoError(t, err)
+		require.NotNil(t, cursor.detail)
+	})
 }
 
 func TestFullCursorRecordsAPrefixInWhichLiveAndWaitingRangesAlternate(t *testing.T) {
@@ -127,7 +125,7 @@ func TestFullCursorRecordsAPrefixInWhichLiveAndWaitingRangesAlternate(t *testing
 
 func TestCursorOfALargeClusterIsNotRebuiltForEachPageOfACatchUp(t *testing.T) {
 	const rangeCount, pageCount, pageBytes = 16384, 1000, 10 << 10
-	s := &Subscriber{cursor: Cursor{Stamp: stamp.Stamp{EpochSum: 1}}, permitsDetail: true}
+	s := &Subscriber{cursor: Cursor{Stamp: stamp.Stamp{EpochSum: 1}}}
 	for index := range uint32(rangeCount) {
 		s.ranges = append(s.ranges, &rangeState{index: index})
 	}

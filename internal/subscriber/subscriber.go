@@ -69,8 +69,6 @@ type Subscriber struct {
 	latestStart stamp.Stamp
 	// hasDiscardedMutations is set if mutations arrived before there was a cursor.
 	hasDiscardedMutations bool
-	// permitsDetail is set once no node of the previous release, which would refuse such a cursor, can remain.
-	permitsDetail bool
 	// recordedBytes is the size of the responses up to the last call of updateDetail.
 	recordedBytes int
 	// isDetailOld is set if a progressInterval has ended since that call.

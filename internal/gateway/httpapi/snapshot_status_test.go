@@ -3,16 +3,15 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestPartialSnapshotSelection(t *testing.T) {
@@ -31,7 +30,10 @@ func (s *testServer) createListedSnapshot(t *testing.T, request *pb.CreateSnapsh
 		selection.Streams = append(selection.Streams, series.IDFromName(name))
 	}
 	request.Selection = pb.NewSnapshotSelection(selection)
-	_, err := pbconnect.NewSnapshotServiceClient(http.DefaultClient, s.cluster.URL()).CreateSnapshot(t.Context(), request)
+	ticket, err := pbconnect.NewTicketServiceClient(http.DefaultClient, s.cluster.URL()).IssueTicket(t.Context(), new(pb.IssueTicketRequest))
+	require.NoError(t, err)
+	request.Ticket = ticket
+	_, err = pbconnect.NewSnapshotServiceClient(http.DefaultClient, s.cluster.URL()).CreateSnapshot(t.Context(), request)
 	return err
 }
 
@@ -59,14 +61,10 @@ func testDeletedMatch(t *testing.T, s *testServer) {
 }
 
 func testSnapshotOfAnEarlierClient(t *testing.T, s *testServer) {
-	s.writeStream(t, "earlier/V", `"unit":"V"`, "1,2,3", "100,0,100")
-	s.writeStream(t, "earlier/status", "", "1,2,3", "0,32768,0")
-	require.NoError(t, s.createListedSnapshot(t, &pb.CreateSnapshotRequest{Name: "earlier"}, "earlier/V"))
-	status, reply := s.send(t, escapeQuery("excursions?stream=earlier/V&below=90&snapshot=earlier&format=csv"), "")
-	require.Equal(t, http.StatusOK, status, reply)
-	var err error
-	if strings.Contains(reply, "earlier/V") {
-		err = fmt.Errorf("a flagged sample is a sag: %s", reply)
-	}
-	expectedfailure.RequireFailure(t, err, "a flagged sample is a sag")
+	request := &pb.CreateSnapshotRequest{Name: "earlier", Selection: &pb.SnapshotSelection{Prefix: "earlier/V"}}
+	_, err := pbconnect.NewSnapshotServiceClient(http.DefaultClient, s.cluster.URL()).CreateSnapshot(t.Context(), request)
+	require.ErrorContains(t, err, series.ErrOutdatedClient.Message)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	_, err = s.client.GetSnapshot(t.Context(), request.Name)
+	require.True(t, series.HasCode(err, series.CodeNotFound), "err=%v", err)
 }

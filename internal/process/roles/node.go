@@ -81,18 +81,18 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 		CheckHealth: env.Dialer.CheckHealth,
 	}, config.Name)
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
-	audited := env.Audit.NewHandlerOption(env.Config.Snapshot)
+	ticketed, audited := access.RequireTickets(), env.Audit.NewHandlerOption(env.Config.Snapshot)
 	limitCalls := transport.NewCallLimiter()
 	serveForwarding(env, component)
 	serveWrites(env, component)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, snapshots, trees, openSearcher), publicOptions)))
-	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(access.SnapshotGuard{SnapshotServiceHandler: snapshots}, publicOptions, audited)))
+	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(access.SnapshotGuard{SnapshotServiceHandler: snapshots}, publicOptions, ticketed, audited)))
 	env.Mux.Handle(limitCalls(pbconnect.NewTicketServiceHandler(component, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(nodeService{component, env.Policy.Tokens}, options))
-	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, audited))
+	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, ticketed, audited))
 	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })
 }
 

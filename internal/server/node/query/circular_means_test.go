@@ -60,7 +60,7 @@ func TestCircularMeanIsNaNAboveThePointLimit(t *testing.T) {
 	require.True(t, math.IsNaN(windows[0][0].Mean))
 }
 
-func TestArithmeticMeanOfAnEarlierReleaseBecomesNaNAtAWrap(t *testing.T) {
+func TestArithmeticMeansOfAnEarlierReleaseAreRefused(t *testing.T) {
 	f := newFixture(t)
 	id, _ := f.writeRotatingAngle(2000)
 	f.setIntercept(func(response http.ResponseWriter, request *http.Request, next http.Handler) {
@@ -75,8 +75,6 @@ func TestArithmeticMeanOfAnEarlierReleaseBecomesNaNAtAWrap(t *testing.T) {
 		response.Header().Set("Content-Type", recorder.Header().Get("Content-Type"))
 		_, _ = response.Write(body)
 	})
-	windows, err := f.client.Windows(t.Context(), id, series.Interval{End: 2000}, 1000)
-	require.NoError(t, err)
-	require.InDelta(t, 0.999, windows[0].Mean, 1e-9)
-	require.True(t, math.IsNaN(windows[1].Mean))
+	_, err := f.client.Windows(t.Context(), id, series.Interval{End: 2000}, 1000)
+	require.ErrorContains(t, err, "upgrade")
 }

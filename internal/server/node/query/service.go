@@ -79,23 +79,24 @@ func (s *service) buildPages(ctx context.Context, source Source, request *pb.Que
 		return nil, errOverloaded
 	}
 	defer s.pendingCalls.Release(1)
+	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
+	// A call waits for memory before its snapshot, which holds memory too.
+	if gapCount := int64(len(ids)) * int64(request.GetCompleteness().GetMaxGaps()); gapCount > 0 {
+		if err := s.gaps.Acquire(ctx, gapCount); err != nil {
+			return nil, err
+		}
+		defer releaseAfterSend(ctx, response, s.gaps, gapCount)
+	}
 	states, release, err := source.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
 	release = sync.OnceFunc(release)
 	defer release()
-	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
 	responseBytes := smallResponseBytes
 	if s.largeResponses.TryAcquire(1) {
 		responseBytes = pb.MaxResponseBytes
 		defer releaseAfterSend(ctx, response, s.largeResponses, 1)
-	}
-	if gapCount := int64(len(ids)) * int64(request.GetCompleteness().GetMaxGaps()); gapCount > 0 {
-		if err := s.gaps.Acquire(ctx, gapCount); err != nil {
-			return nil, err
-		}
-		defer releaseAfterSend(ctx, response, s.gaps, gapCount)
 	}
 	if excursions := request.GetExcursions(); excursions != nil && !excursions.UsesStoredValues {
 		release() // The snapshot has confirmed the ownership. The queries of the search take their own.
@@ -197,16 +198,16 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 		return nil, errOverloaded
 	}
 	defer s.pendingCalls.Release(1)
-	states, release, err := source.SnapshotRanges(ctx, request.Ranges)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	if err := s.lists.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	response := &pb.ListStreamsResponse{SupportsSearch: true, SupportsComparisons: true}
 	defer releaseAfterSend(ctx, response, s.lists, 1)
+	states, release, err := source.SnapshotRanges(ctx, request.Ranges)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	isMatch := func(stream series.Stream) bool {
 		return filter.Matches(stream) && words.Matches(stream) && (!request.OnlyOwnIds || stream.ID != series.LiteralID(stream.BaseName()))
 	}
