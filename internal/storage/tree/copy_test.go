@@ -64,6 +64,7 @@ func TestCopyHoldsExactlyTheSelectionInItsOwnObjects(t *testing.T) {
 			reader, err := r.store.OpenStream(r.Context(), treeread.RangeState{Root: copies[0]}, testIDs[0])
 			require.NoError(r, err)
 			checkRaw(r, reader, series.AllTime, expected)
+			checkVersions(r, reader, selection.Interval, r.models[testIDs[0]])
 
 			var verified treewalk.Verification
 			require.NoError(r, r.store.VerifyRange(r.Context(), 7, copies[0], &verified))

@@ -14,8 +14,28 @@ import (
 
 // streamModel is the expected content of a stream, with queries by brute force.
 type streamModel struct {
-	name   string
-	points map[int64]float64
+	name string
+	// points has the preferred ones of versions.
+	points   map[int64]float64
+	versions map[int64]map[series.RunID]float64
+}
+
+func (m *streamModel) write(run series.RunID, points series.Points) {
+	for index, time := range points.Times {
+		if _, exists := m.points[time]; !exists || run.IsZero() {
+			m.versions[time] = map[series.RunID]float64{}
+		}
+		m.versions[time][run] = points.Values[index]
+		isPreferred := true
+		for other := range m.versions[time] {
+			if isPreferred = run.Compare(other) <= 0; !isPreferred {
+				break
+			}
+		}
+		if isPreferred {
+			m.points[time] = points.Values[index]
+		}
+	}
 }
 
 func (m *streamModel) deleteInterval(interval series.Interval) {

@@ -35,6 +35,7 @@ type testRange struct {
 	flushCount uint64
 	// version1FlushCount is the number of flushes whose result has format version 1.
 	version1FlushCount uint64
+	checksVersions     bool
 }
 
 func newTestRange(t testing.TB, treeShape treeformat.Shape) *testRange {
@@ -61,15 +62,27 @@ func (r *testRange) getBuffer(id series.StreamID) *memtable.Buffer {
 
 func (r *testRange) getModel(id series.StreamID) *streamModel {
 	if r.models[id] == nil {
-		r.models[id] = &streamModel{points: map[int64]float64{}}
+		r.models[id] = &streamModel{points: map[int64]float64{}, versions: map[int64]map[series.RunID]float64{}}
 	}
 	return r.models[id]
 }
 
 func (r *testRange) write(id series.StreamID, points series.Points) {
-	r.getBuffer(id).Append(points.Times, points.Values)
-	for index, time := range points.Times {
-		r.getModel(id).points[time] = points.Values[index]
+	r.writeRun(id, series.RunID{}, points)
+}
+
+func (r *testRange) writeRun(id series.StreamID, run series.RunID, points series.Points) {
+	appendRun(r.getBuffer(id), run, points)
+	if len(points.Times) > 0 {
+		r.getModel(id).write(run, points)
+	}
+}
+
+func appendRun(buffer *memtable.Buffer, run series.RunID, points series.Points) {
+	if run.IsZero() {
+		buffer.Append(points.Times, points.Values)
+	} else {
+		buffer.AppendRun(run, points.Times, points.Values)
 	}
 }
 
@@ -158,6 +171,9 @@ func (r *testRange) checkContent() {
 			r.Fatalf("metadata is %v and %v, %v, expected the name %q", stream, opened, err, model.name)
 		}
 		checkRaw(r, reader, series.AllTime, model.getPoints())
+		if r.checksVersions {
+			checkVersions(r, reader, series.AllTime, model)
+		}
 	}
 }
 
@@ -166,6 +182,9 @@ type generator struct {
 	*rand.Rand
 	time, period int64
 	maxRunPoints int
+	// With usesRuns, makeWrite keeps its results in writes.
+	usesRuns bool
+	writes   []series.Points
 }
 
 func (g *generator) pickTime() int64 {
@@ -218,7 +237,8 @@ func (r *testRange) mutateRandomly(g *generator, id series.StreamID) {
 	case choice < 30:
 		r.takeBuffers(g.IntN(2) == 0)
 	default:
-		r.write(id, g.makePoints())
+		run, points := g.makeWrite()
+		r.writeRun(id, run, points)
 	}
 }
 
@@ -233,6 +253,7 @@ func (r *testRange) checkRandomQueries(g *generator, id series.StreamID) {
 	for _, interval := range []series.Interval{g.pickInterval(), series.AllTime} {
 		points := selectPoints(all, interval)
 		checkRaw(r, reader, interval, points)
+		checkVersions(r, reader, interval, r.models[id])
 		width := []int64{1 + g.Int64N(g.period<<g.IntN(14)), math.MaxInt64}[g.IntN(8)/7]
 		windows := collect(r, func(emit func(series.Window) error) error { return reader.Windows(ctx, interval, width, emit) })
 		checkSlices(r, fmt.Sprintf("Windows(%v, %d)", interval, width), windows, computeWindows(points, interval.Start, width), isSameWindow)
@@ -257,9 +278,9 @@ func (r *testRange) checkRandomQueries(g *generator, id series.StreamID) {
 	checkSlices(r, fmt.Sprintf("AlignedWindows(%d)", exponent), windows, computeWindows(all, 0, 1<<exponent), isSameWindow)
 }
 
-// runSeeds calls run with tall trees of few points, and with the default shape.
+// runSeeds calls run with tall trees of few points, and with the default shape. Half as many further seeds write runs.
 func runSeeds(t *testing.T, run func(*testRange, *generator)) {
-	for seed := range uint64(*seedCount) {
+	for seed := range uint64(*seedCount * 3 / 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
@@ -269,7 +290,10 @@ func runSeeds(t *testing.T, run func(*testRange, *generator)) {
 				treeShape, g.maxRunPoints = defaultShape, 4000
 			}
 			r := newTestRange(t, treeShape)
-			r.version1FlushCount = seed % 4 * 4
+			if g.usesRuns = seed >= uint64(*seedCount); !g.usesRuns {
+				r.version1FlushCount = seed % 4 * 4
+			}
+			r.checksVersions = g.usesRuns
 			run(r, g)
 		})
 	}

@@ -24,6 +24,7 @@ type undoRange struct {
 
 type modelMutation struct {
 	id       series.StreamID
+	run      series.RunID
 	points   series.Points
 	deletion memtable.MarkedDeletion
 }
@@ -32,9 +33,9 @@ func (r *undoRange) mutate(g *generator) {
 	next := modelMutation{id: testIDs[g.IntN(4)/3]}
 	buffer, number := r.getBuffer(next.id), len(r.mutations)+1
 	if g.IntN(3) > 0 {
-		next.points = g.makePoints()
+		next.run, next.points = g.makeWrite()
 		buffer.Describe(series.Stream{Name: "name", Tags: map[string]string{"name": "name"}})
-		buffer.Append(next.points.Times, next.points.Values)
+		appendRun(buffer, next.run, next.points)
 	} else {
 		mark := memtable.Mark{ID: series.DeletionID(number), Time: int64(number)}
 		next.deletion = memtable.MarkedDeletion{Mark: mark, Interval: g.pickInterval()}
@@ -59,9 +60,7 @@ func (r *undoRange) replayModel() {
 		switch {
 		case len(next.points.Times) > 0:
 			r.getModel(next.id).name = "name"
-			for index, time := range next.points.Times {
-				r.getModel(next.id).points[time] = next.points.Values[index]
-			}
+			r.getModel(next.id).write(next.run, next.points)
 		case r.isUndone[next.deletion.ID] || r.models[next.id] == nil:
 		case next.deletion.DeletesStream:
 			delete(r.models, next.id)

@@ -1,0 +1,143 @@
+package tree
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
+	"github.com/phasordb/phasordb/series"
+)
+
+// testRuns has the ordinary run, a preference and three runs of collectors.
+var testRuns = []series.RunID{
+	{}, series.MakeRunID(1, 7).MakePreference(time.Unix(1, 0), series.RunID{}), series.MakeRunID(1, 7), series.MakeRunID(1, 8), series.MakeRunID(2, 0),
+}
+
+type version struct {
+	time int64
+	run  series.RunID
+	bits uint64
+}
+
+func (m *streamModel) listVersions(interval series.Interval) (versions []version) {
+	for _, time := range selectPoints(m.getPoints(), interval).Times {
+		for _, run := range slices.SortedFunc(maps.Keys(m.versions[time]), series.RunID.Compare) {
+			versions = append(versions, version{time, run, math.Float64bits(m.versions[time][run])})
+		}
+	}
+	return versions
+}
+
+func (m *streamModel) listConflicts(interval series.Interval) (conflicts []series.Conflict) {
+	for _, current := range selectPoints(m.getPoints(), interval).Times {
+		runs := slices.SortedFunc(maps.Keys(m.versions[current]), series.RunID.Compare)
+		differs := func(run series.RunID) bool {
+			return math.Float64bits(m.versions[current][run]) != math.Float64bits(m.points[current])
+		}
+		if !slices.ContainsFunc(runs, differs) {
+			continue
+		}
+		last := len(conflicts) - 1
+		if last < 0 || !slices.Equal(runs, conflicts[last].Runs) || uint64(current-conflicts[last].End) >= uint64(time.Second) ||
+			current/int64(time.Hour) != conflicts[last].Start/int64(time.Hour) {
+			conflicts, last = append(conflicts, series.Conflict{Interval: series.Interval{Start: current}, Runs: runs}), last+1
+		}
+		conflicts[last].End = current + 1
+		conflicts[last].Count++
+	}
+	return conflicts
+}
+
+// checkVersions compares every query of runs in interval with model.
+func checkVersions(t testing.TB, reader *treeread.Reader, interval series.Interval, model *streamModel) {
+	t.Helper()
+	ctx := t.Context()
+	var actual []version
+	require.NoError(t, reader.RawVersions(ctx, interval, func(points multirun.Points) error {
+		for index, time := range points.Times {
+			actual = append(actual, version{time, points.GetRun(index), math.Float64bits(points.Values[index])})
+		}
+		return nil
+	}))
+	checkSlices(t, fmt.Sprintf("RawVersions(%v)", interval), actual, model.listVersions(interval), isEqual)
+
+	expected := model.listConflicts(interval)
+	require.Equal(t, expected, collect(t, func(emit func(series.Conflict) error) error { return reader.Conflicts(ctx, interval, emit) }))
+	hasConflicts, err := reader.HasConflicts(ctx, interval)
+	require.NoError(t, err)
+	require.Equal(t, len(expected) > 0, hasConflicts, "HasConflicts(%v)", interval)
+	for name, query := range map[string]func(*treeread.Reader) error{
+		"Windows": func(watched *treeread.Reader) error {
+			return watched.Windows(ctx, interval, math.MaxInt64, func(series.Window) error { return nil })
+		},
+		"RawBlocks": func(watched *treeread.Reader) error {
+			return watched.RawBlocks(ctx, interval, func(series.Points) error { return nil }, func(_ int64, _ int, block []byte) error {
+				require.False(t, multirun.BlockHasRuns(block), "a client cannot decode the block")
+				return nil
+			})
+		},
+	} {
+		watched, isReported := reader.WatchConflicts(interval)
+		require.NoError(t, query(watched))
+		require.Equal(t, len(expected) > 0, isReported(), "conflicts of %s(%v)", name, interval)
+	}
+}
+
+// makeWrite returns random points and their run. With runs, it often repeats a part of an earlier write, as a second collector does.
+func (g *generator) makeWrite() (series.RunID, series.Points) {
+	if !g.usesRuns {
+		return series.RunID{}, g.makePoints()
+	}
+	run := testRuns[[]int{0, 1, 2, 2, 2, 3, 3, 3, 4, 4}[g.IntN(10)]]
+	if len(g.writes) == 0 || g.IntN(2) == 0 {
+		g.writes = append(g.writes, g.makePoints())
+		return run, g.writes[len(g.writes)-1]
+	}
+	var points series.Points
+	earlier, lostPercent, differingPercent := g.writes[max(len(g.writes)-1-g.IntN(4), 0)], []int{0, 0, 30}[g.IntN(3)], []int{0, 0, 2, 100}[g.IntN(4)]
+	for index, time := range earlier.Times {
+		if value := earlier.Values[index]; index == 0 || g.IntN(100) >= lostPercent {
+			if g.IntN(100) < differingPercent {
+				value += 100
+			}
+			points.Times, points.Values = append(points.Times, time), append(points.Values, value)
+		}
+	}
+	return run, points
+}
+
+func TestManyRuns(t *testing.T) {
+	for name, test := range map[string]struct{ runCount, timeCount int }{
+		"stopped clock":     {runCount: 3 * multirun.MaxBlockVersions, timeCount: 1},
+		"repeated interval": {runCount: 100, timeCount: 700},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, id := newTestRange(t, defaultShape), testIDs[0]
+			r.checksVersions = true
+			r.write(id, series.Points{Times: []int64{-1, 1e6}, Values: []float64{1, 2}})
+			for index := range test.runCount {
+				var points series.Points
+				for time := range int64(test.timeCount) {
+					points.Times, points.Values = append(points.Times, time), append(points.Values, float64(index))
+				}
+				r.writeRun(id, series.MakeRunID(int64(index*7919%test.runCount+1), 0), points)
+				if index == test.runCount/2 {
+					require.Less(t, r.getBuffer(id).SizeBytes(), 64*(index+1)*test.timeCount, "memory of the buffer")
+					r.flush(Maintenance{})
+				}
+			}
+			r.checkContent()
+			r.flush(Maintenance{})
+			r.checkContent()
+			r.verify()
+		})
+	}
+}
