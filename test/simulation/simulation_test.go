@@ -150,6 +150,7 @@ func listMissingEvents(totals map[string]int) []string {
 		formatRollbackCount(cluster.OldestServedFormatVersion), formatRollbackCount(cluster.NewestFormatVersion), "late machines", countGroupMoves,
 		countOmittedResends,
 		countDetailedCursors,
+		countCheckedRuns,
 		countAggregatedSessions,
 	}
 	for _, kind := range faults {

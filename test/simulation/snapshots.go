@@ -26,6 +26,7 @@ var snapshotOperations = []fault{
 	makeFault("partial snapshot", func(c *Cluster) { c.startOperation(func() { c.CreateSnapshot(c.drawSelection()) }) }),
 	{"deletion of a snapshot", (*Cluster).deleteOldestSnapshot},
 	undoOperation,
+	runsOperation,
 	backupOperation,
 }
 
@@ -72,7 +73,7 @@ func (c *Cluster) drawSelection() *pb.SnapshotSelection {
 func (c *Cluster) CreateSnapshot(selection *pb.SnapshotSelection) bool {
 	name := fmt.Sprint("running-data-backup-", c.random.Uint32()) // A backup must not mistake it for its own.
 	request := &pb.CreateSnapshotRequest{Name: name, Request: c.random.Uint64(), Selection: selection}
-	checkCut := c.checker.beginCut()
+	checkCut, finishedClients := c.checker.beginCut(), c.checker.undoClients
 	response, err := callAnyNode(c, "snapshot create", (*nodeService).createSnapshot, request)
 	if err != nil {
 		return false
@@ -81,6 +82,9 @@ func (c *Cluster) CreateSnapshot(selection *pb.SnapshotSelection) bool {
 	created := &namedSnapshot{Snapshot: response.ToSeries()}
 	created.contents = c.checker.readSnapshot(c.Bucket.Objects, created.ID)
 	checkCut(created.contents, selection)
+	if roots, err := snapshot.ReadManifest(context.Background(), c.Bucket.Objects, created.ID); err == nil && selection == nil { // readSnapshot has reported err.
+		c.checker.checkStoredRuns(finishedClients, func(rangeIndex uint32) []byte { return roots[rangeIndex] })
+	}
 	c.checker.snapshots = append(c.checker.snapshots, created)
 	return true
 }

@@ -28,6 +28,8 @@ type undoClient struct {
 	layout *producer.Layout
 	// expected has all writes, and no deletion.
 	expected model.Content
+	// runs is set by writeRuns, and has all versions.
+	runs *runContents
 }
 
 // UndoDeletion writes to a new stream before and after a deletion and during its undo, and checks the result.
@@ -129,6 +131,7 @@ func callUntilAnswered[Request, Response any](ctx context.Context, u *undoClient
 
 // checkUndoneStreams requires that everything is flushed.
 func (k *checker) checkUndoneStreams() {
+	k.checkStoredRuns(k.undoClients, func(rangeIndex uint32) []byte { return k.state.Ranges[rangeIndex].Root })
 	trees := tree.NewSerialStore(k.cluster.operator.Process.GetScheduler(), k.cluster.Bucket.Objects)
 	for _, u := range k.undoClients {
 		root := k.state.Ranges[series.RangeOf(u.stream.ID, len(k.state.Ranges))].Root

@@ -25,11 +25,6 @@ func NewOrdinary(points series.Points) Points {
 	return Points{Times: points.Times, Values: points.Values}
 }
 
-// NewRun is NewOrdinary for a write of run.
-func NewRun(run series.RunID, points series.Points) Points {
-	return Points{Times: points.Times, Values: points.Values, Runs: slices.Repeat([]series.RunID{run}, len(points.Times))}
-}
-
 // HasRuns reports whether a version may belong to a run.
 func (p Points) HasRuns() bool { return len(p.Runs) > 0 }
 

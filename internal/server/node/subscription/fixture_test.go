@@ -33,13 +33,14 @@ type testRange struct {
 	mutex sync.Mutex
 	log   *Log
 	// owner ends with the present owner.
-	owner        context.Context
-	endOwner     context.CancelFunc
-	position     cluster.Position
-	root         []byte
-	unflushed    testRecords
-	flushCount   int
-	listingCount int
+	owner               context.Context
+	endOwner            context.CancelFunc
+	position            cluster.Position
+	root                []byte
+	unflushed           testRecords
+	flushCount          int
+	listingCount        int
+	streamSnapshotCount int
 	// A restore returns to savedRoot, which lacks the flushed records in unsaved.
 	savedRoot []byte
 	unsaved   testRecords
@@ -203,6 +204,9 @@ func (r *testRange) SnapshotRanges(_ context.Context, ranges []uint32) ([]tree.R
 }
 
 func (r *testRange) SnapshotStreams(_ context.Context, ids []series.StreamID) ([]tree.RangeState, func(), error) {
+	r.mutex.Lock()
+	r.streamSnapshotCount++
+	r.mutex.Unlock()
 	return r.takeSnapshots(len(ids))
 }
 

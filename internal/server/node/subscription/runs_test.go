@@ -1,0 +1,150 @@
+package subscription
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+var runStreams = []series.Stream{series.Named("a"), series.Named("b"), series.Named("c")}
+
+// writeRun commits one mutation of the run with a rank from 1, which is also each of its values.
+func (r *testRange) writeRun(streams []series.Stream, rank int, times []int64) {
+	run, values := series.MakeRunID(int64(rank), 0), slices.Repeat([]float64{float64(rank)}, len(times)*len(streams))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.position.Sequence++
+	var ids []series.StreamID
+	for _, stream := range streams {
+		var buffer memtable.Buffer
+		buffer.AppendRun(run, times, values[:len(times)])
+		r.unflushed, ids = append(r.unflushed, testRecord{r.position, stream.ID, buffer.Take()}), append(ids, stream.ID)
+	}
+	block := batch.Encode(batch.Frames{Times: times, Values: values, ColumnCount: len(ids)}, []int32{0, 1, 2}[:len(ids)])
+	mutation := &pb.Mutation{Kind: pb.Mutation_KIND_RUN_POINTS, Run: run[:], Points: block}
+	r.log.Append([]writebuffer.Mutation{{Mutation: mutation, Columns: new(writebuffer.Set).Bind(nil, ids)}})
+}
+
+// runMirror applies the responses of one live session.
+type runMirror struct {
+	content    content
+	layouts    map[uint64]*pb.Layout
+	pointCount int
+}
+
+func (r *testRange) startRunMirror(ctx context.Context) *runMirror {
+	m := &runMirror{content: content{}, layouts: map[uint64]*pb.Layout{}}
+	for _, stream := range runStreams {
+		r.write(stream, -2, -1, 0)
+		m.content[stream.Name] = map[int64]float64{}
+	}
+	r.startSession(ctx, func(response *pb.SubscribeResponse) {
+		for _, layout := range response.Changes.Layouts {
+			m.layouts[layout.Id] = layout
+		}
+		for _, mutation := range response.Changes.Mutations {
+			m.applyMutation(r.t, mutation)
+		}
+	})
+	return m
+}
+
+func (m *runMirror) applyMutation(t *testing.T, mutation *pb.Mutation) {
+	columns := m.layouts[mutation.Layout].Columns
+	for index, column := range columns {
+		values, deleted := m.content[column.Stream.Name], mutation.Interval.ToSeries()
+		switch mutation.Kind {
+		case pb.Mutation_KIND_DELETE_INTERVAL:
+			maps.DeleteFunc(values, func(time int64, _ float64) bool { return deleted.Start <= time && time < deleted.End })
+		case pb.Mutation_KIND_DELETE_STREAM:
+			clear(values)
+		case pb.Mutation_KIND_POINTS:
+			var block batch.Block
+			if err := block.Parse(mutation.Points, len(columns)); err != nil {
+				t.Error(err)
+			}
+			times, received := block.AppendColumn(nil, nil, index)
+			for frame, time := range times {
+				values[time] = received[frame]
+			}
+			m.pointCount += len(times)
+		default:
+			t.Errorf("the session sent the kind %v, which release 0.4.0 does not know", mutation.Kind)
+		}
+	}
+}
+
+func TestSubscriberHasThePreferredValues(t *testing.T) {
+	for seed := range uint64(8) {
+		runWithRange(t, func(t *testing.T, r *testRange) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			random, m, expected := rand.New(rand.NewPCG(seed, 0)), r.startRunMirror(ctx), content{"a": {}, "b": {}, "c": {}}
+			for now := range int64(500) {
+				start := max(now-[]int64{0, 0, 1, 5, 300}[random.IntN(5)], 0)
+				switch stream, choice := runStreams[random.IntN(3)], random.IntN(40<<(seed%3*2)); choice {
+				case 0:
+					r.write(stream, start, start+2, 0)
+					maps.Copy(expected[stream.Name], makeValues(start, start+2, 0))
+				case 1:
+					r.deleteInterval(stream, series.Interval{Start: start, End: series.EndOfTime})
+					maps.DeleteFunc(expected[stream.Name], func(time int64, _ float64) bool { return time >= start })
+				case 2:
+					r.deleteStream(stream)
+					r.write(stream, 0, 1, 0)
+					expected[stream.Name] = makeValues(0, 1, 0)
+				default:
+					streams, rank := [][]series.Stream{runStreams, runStreams, runStreams[1:], {stream}}[random.IntN(4)], 1+random.IntN(3)
+					times := []int64{start, start + 2, start + 1}[:1+random.IntN(3)]
+					r.writeRun(streams, rank, times)
+					for _, written := range streams {
+						for _, time := range times {
+							if value, exists := expected[written.Name][time]; !exists || float64(rank) < value {
+								expected[written.Name][time] = float64(rank)
+							}
+						}
+					}
+				}
+				if seed%2 == 0 || random.IntN(10) == 0 {
+					synctest.Wait()
+					require.Equal(t, expected, m.content, "seed=%d now=%d", seed, now)
+				}
+				if now%100 == 0 {
+					r.beginFlush()()
+				}
+			}
+		})
+	}
+}
+
+func TestLiveRunsOfTwoCollectorsNeedOneRead(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		const frameCount, lag = 1000, 30
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		r.limits.PagePoints = DefaultLimits.PagePoints
+		m := r.startRunMirror(ctx)
+		initialCount := r.streamSnapshotCount
+		for time := range int64(frameCount) {
+			r.writeRun(runStreams, 1, []int64{time})
+			if synctest.Wait(); time >= lag {
+				r.writeRun(runStreams, 2, []int64{time - lag})
+			}
+		}
+		synctest.Wait()
+		require.Equal(t, makeValues(0, frameCount, 1), m.content["c"])
+		require.Equal(t, frameCount*len(runStreams), m.pointCount)
+		require.Equal(t, 1, r.streamSnapshotCount-initialCount)
+	})
+}
