@@ -174,7 +174,8 @@ func (c *importCommand) importFile(
 	defer writer.Close()
 	fileImport := importer.New(file, allPoints)
 	ids, err := fileImport.Store(ctx, writer, importer.Destination{
-		Prefix: c.Prefix, Tags: tags, DescribeStreams: connection.Describe, ScanPoints: connection.ScanRaw, SkipStreamCheck: c.SkipStreamCheck,
+		Prefix: c.Prefix, Tags: tags, ResolveNames: connection.ResolveNames,
+		DescribeStreams: connection.Describe, ScanPoints: connection.ScanRaw, SkipStreamCheck: c.SkipStreamCheck,
 	})
 	if err != nil {
 		return summary, fmt.Errorf("%w\nEarlier rows may be stored; repeating the import is harmless", err)

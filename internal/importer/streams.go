@@ -32,6 +32,8 @@ type Destination struct {
 	Prefix string
 	// Tags overrides the tags of the runs.
 	Tags map[string]string
+	// ResolveNames has the contract of (*client.Client).ResolveNames. The default is series.Named.
+	ResolveNames func(context.Context, []string) ([]series.Stream, error)
 	// DescribeStreams has the contract of (*client.Client).Describe.
 	DescribeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
 	// ScanPoints has the contract of (*client.Client).ScanRaw.
@@ -45,6 +47,7 @@ type Destination struct {
 type streamTable struct {
 	Destination
 	byRunName map[string]series.Stream
+	runNames  map[series.StreamID]string
 	ids       []series.StreamID
 	// ambiguousAngles holds the names of the runs of angles without a unit, all of whose values could be radians.
 	ambiguousAngles map[string]bool
@@ -57,6 +60,7 @@ func newStreamTable(destination Destination) *streamTable {
 		destination.Prefix = strings.TrimSuffix(destination.Prefix, "/") + "/"
 	}
 	return &streamTable{
+		runNames:    map[series.StreamID]string{},
 		Destination: destination, byRunName: map[string]series.Stream{}, ambiguousAngles: map[string]bool{}, isStored: map[string]bool{},
 	}
 }
@@ -68,7 +72,10 @@ func (t *streamTable) resolveRuns(ctx context.Context, runs []Run) ([]client.Run
 	for index, run := range runs {
 		stream, exists := t.byRunName[run.Name]
 		if !exists {
-			stream = t.buildStream(run)
+			var err error
+			if stream, err = t.buildStream(ctx, run); err != nil {
+				return nil, err
+			}
 			t.byRunName[run.Name] = stream
 			newRuns = append(newRuns, run)
 		}
@@ -92,12 +99,14 @@ func (t *streamTable) resolveRuns(ctx context.Context, runs []Run) ([]client.Run
 	return resolved, nil
 }
 
-func (t *streamTable) buildStream(run Run) series.Stream {
-	stream := series.Named(t.Prefix + run.Name)
-	stream.Tags = map[string]string{}
+func (t *streamTable) buildStream(ctx context.Context, run Run) (series.Stream, error) {
+	stream, err := t.resolveStream(ctx, run.Name)
+	if err != nil {
+		return stream, err
+	}
 	maps.Copy(stream.Tags, run.Tags)
-	if name := run.Tags["status_stream"]; name != "" && name != statusname.None {
-		stream.Tags["status_stream"] = t.Prefix + name
+	if name := run.Tags["status_stream"]; name != "" && name != statusname.None && t.Prefix != "" {
+		stream.Tags["status_stream"], _, _ = series.CutIDSuffix(t.Prefix + name)
 	}
 	if run.Unit != "" {
 		stream.Tags["unit"] = run.Unit
@@ -106,7 +115,7 @@ func (t *streamTable) buildStream(run Run) series.Stream {
 		stream.Tags["kind"] = run.Kind
 	}
 	maps.Copy(stream.Tags, t.Tags)
-	return stream
+	return stream, nil
 }
 
 // addStreams compares the first runs of streams with the tags that those have in the cluster.
@@ -132,7 +141,7 @@ func (t *streamTable) addStreams(ctx context.Context, runs []Run) error {
 		stream := t.byRunName[run.Name]
 		if stored[index] != nil {
 			stream, t.isStored[run.Name] = *stored[index], true
-			if err := cmp.Or(t.checkScale(run, stream), t.checkUnstatedScale(run, stream), checkSkew(run, stream)); err != nil {
+			if err := cmp.Or(t.checkSourceID(run, stream), t.checkScale(run, stream), t.checkUnstatedScale(run, stream), checkSkew(run, stream)); err != nil {
 				return err
 			}
 		}

@@ -127,9 +127,9 @@ func testTagComparisons(t *testing.T, s *testServer) {
 	const between = "prefix=kv/&tag=kv>69&tag=kv<1000"
 	s.expectRows(t, map[string]string{"latest?" + between: "kv/b,1,1"})
 	s.expectReply(t, "PATCH /v1/streams?"+between, `{"tags":{"level":"high"}}`, `{"stream_count":1}`)
-	s.requireStatus(t, "POST /v1/snapshots", `{"name":"high","prefix":"kv/","tags":{"kv>":"230"}}`, http.StatusOK)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"high","prefix":"kv/","tag_conditions":["kv>=230"]}`, http.StatusOK)
 	require.Equal(t, []string{"kv/b", "kv/c"}, s.listNames(t, "snapshot=high"))
-	s.requireStatus(t, "POST /v1/snapshots", `{"name":"none","prefix":"kv/","tags":{"kv>":"2000"}}`, http.StatusNotFound)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"none","prefix":"kv/","tag_conditions":["kv>2000"]}`, http.StatusNotFound)
 	s.requireStatus(t, "POST /v1/snapshots", `{"name":"whole"}`, http.StatusOK)
 	s.writeStream(t, "kv/f", `"kv":"400 kV"`, "1", "1")
 	s.expectRefusals(t, map[string]string{

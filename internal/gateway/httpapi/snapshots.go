@@ -23,6 +23,8 @@ type snapshotRequest struct {
 	Prefix   string            `json:"prefix"`
 	Contains string            `json:"contains"`
 	Tags     map[string]string `json:"tags"`
+	// TagConditions have the form of the parameter tag of a query.
+	TagConditions []string `json:"tag_conditions"`
 	// Start and End are numbers or strings.
 	Start jsontext.Value `json:"start"`
 	End   jsontext.Value `json:"end"`
@@ -51,7 +53,7 @@ func newSnapshotDocument(snapshot series.Snapshot, isMeasured bool) snapshotDocu
 // buildParameters returns the selection as the parameters of a query.
 func (r *snapshotRequest) buildParameters() url.Values {
 	parameters := url.Values{}
-	for name, values := range map[string][]string{"stream": r.Streams, "id": r.IDs} {
+	for name, values := range map[string][]string{"stream": r.Streams, "id": r.IDs, "tag": r.TagConditions} {
 		if values != nil {
 			parameters[name] = values
 		}

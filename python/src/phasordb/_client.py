@@ -27,6 +27,7 @@ from ._subscription import Subscription
 from ._transport import Transport
 from ._upload import send_parts
 
+ID_SUFFIX_LENGTH = 37  # "@" and a UUID.
 STREAMS_PER_PAGE = 1000
 TIME_TYPE = "datetime64[ns, UTC]"
 
@@ -95,7 +96,7 @@ class Client:
             timeout_seconds,
             retry_seconds,
         )
-        # By stream ID. These need no further check, whose queries can fail in an outage that writes survive.
+        # By stream name. These need no further check, whose queries can fail in an outage that writes survive.
         self._written_units: dict[str, str] = {}
 
     def query_json(self, query: str, /, **parameters: object) -> Any:
@@ -161,22 +162,24 @@ class Client:
         self._written_units.update(stated_units)
         return point_count
 
-    def _check_units(self, units_by_id: Mapping[str, str]) -> None:
-        ids = list(units_by_id)
-        for start in range(0, len(ids), STREAMS_PER_PAGE):
-            for stream in self._describe_streams(ids[start : start + STREAMS_PER_PAGE]):
-                stated_unit, stored_unit = units_by_id[stream["id"]], stream["tags"].get("unit")
+    def _check_units(self, units_by_name: Mapping[str, str]) -> None:
+        names = list(units_by_name)
+        units_by_suffix = {name[-ID_SUFFIX_LENGTH:].lower(): unit for name, unit in units_by_name.items()}
+        for start in range(0, len(names), STREAMS_PER_PAGE):
+            for stream in self._describe_streams(names[start : start + STREAMS_PER_PAGE]):
+                # The listed name and the name of the column can differ in the suffix @UUID.
+                suffix, stored_unit = "@" + stream["id"], stream["tags"].get("unit")
+                stated_unit = units_by_suffix.get(suffix) or units_by_name[stream["name"].removesuffix(suffix)]
                 if stored_unit and stored_unit != stated_unit:
                     raise ValueError(
                         f"the column {stream['name']!r} has the unit {stated_unit!r}, but its stream has "
                         f"{stored_unit!r}; convert the values, or correct the stream with 'phasordb tag'"
                     )
 
-    def _describe_streams(self, ids: Sequence[str]) -> list[Stream]:
-        """Return those of `ids` that exist. Without the scope read, return none."""
+    def _describe_streams(self, names: Sequence[str]) -> list[Stream]:
+        """Return the streams of `names` that exist. Without the scope read, return none."""
         try:
-            # Unlike a name, an ID needs only its own range.
-            return cast(list[Stream], self.query_json("streams", id=ids, unknown="omit")["streams"])
+            return cast(list[Stream], self.query_json("streams", stream=names, unknown="omit")["streams"])
         except PhasorDBError as error:
             error.may_be_stored = False
             if error.code != "forbidden":

@@ -21,7 +21,7 @@ class Selection(TypedDict, total=False):
     id: str | Iterable[str]
     prefix: str
     contains: str
-    tag: Mapping[str, str]
+    tag: Mapping[str, str] | str | Iterable[str]
 
 
 class IntervalSelection(Selection, total=False):
@@ -97,8 +97,10 @@ def encode_form(parameters: Mapping[str, object]) -> bytes:
 def build_snapshot_request(name: str, selection: IntervalSelection) -> dict[str, object]:
     request: dict[str, object] = {"name": name}
     for parameter, texts in format_parameters(selection).items():
-        if parameter == "tag":
+        if parameter == "tag" and isinstance(selection["tag"], Mapping):
             request["tags"] = dict(selection["tag"])
+        elif parameter == "tag":
+            request["tag_conditions"] = texts
         elif parameter in ("stream", "id"):
             request[parameter + "s"] = texts
         else:

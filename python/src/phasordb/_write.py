@@ -1,7 +1,6 @@
 """The conversion of tables to the bodies of Arrow writes."""
 
 import io
-import uuid
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -14,8 +13,6 @@ POINTS_PER_REQUEST = 1 << 19
 CONCURRENT_REQUEST_COUNT = 4
 # This many streams are within the limits of a write even if each has the largest possible tags.
 STREAMS_PER_REQUEST = 512
-# The ID of a stream is the UUIDv5 of its name in this namespace.
-NAME_NAMESPACE = uuid.UUID("6f1d5c0e-8a47-4b52-9c3e-70686173726f")
 MAX_EXACT_INTEGER = 1 << 53
 
 
@@ -89,11 +86,11 @@ def convert_field(field: pa.Field, tags: Mapping[str, Mapping[str, str]]) -> pa.
 
 
 def list_stated_units(table: pa.Table) -> dict[str, str]:
-    """Return the units of those columns of a result of cast_table that have points, by the ID of their streams."""
+    """Return the units of those columns of a result of cast_table that have points, by their names."""
     columns = list(zip(table.schema, table.columns, strict=True))[1:]
     fields = [field for field, column in columns if column.null_count < len(column)]
     units = {field.name: (field.metadata or {}).get(b"unit") for field in fields}
-    return {str(uuid.uuid5(NAME_NAMESPACE, name)): unit.decode() for name, unit in units.items() if unit}
+    return {name: unit.decode() for name, unit in units.items() if unit}
 
 
 def has_increasing_times(table: pa.Table) -> bool:

@@ -1,0 +1,188 @@
+//go:build e2e
+
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+// nameUpgrade is a cluster that release 0.4.0 has created, with the streams whose names have since got a syntax.
+type nameUpgrade struct {
+	t                     *testing.T
+	cluster               *clustertest.Cluster
+	oldBinary, binaryLink string
+	// formerNames were written without an ID. Each has a point at the times from 1 to pointCount.
+	formerNames []string
+	pointCount  int
+}
+
+const (
+	influxPath = "/api/v2/write?bucket=grid&org=north"
+	influxName = "grid/m/host=::1/f"
+)
+
+func (u *nameUpgrade) send(node int, method, path, body string) (int, string) {
+	u.t.Helper()
+	request, err := http.NewRequestWithContext(u.t.Context(), method, u.cluster.GetProcess(localcluster.NodeName(node)).HTTPURL+path, strings.NewReader(body))
+	require.NoError(u.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(u.t, err)
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	require.NoError(u.t, err)
+	return response.StatusCode, string(reply)
+}
+
+func (u *nameUpgrade) requireReply(node int, method, path, body string, expectedStatus int, expectedText string) {
+	u.t.Helper()
+	status, reply := u.send(node, method, path, body)
+	require.Equal(u.t, expectedStatus, status, "%s %s %s: %s", method, path, body, reply)
+	require.Contains(u.t, reply, expectedText, path)
+}
+
+func formatWrite(name string, timestamp int) string {
+	return fmt.Sprintf(`{"streams":[{"name":%q,"times":[%d],"values":[1]}]}`, name, timestamp)
+}
+
+// continueFormerStreams adds a point to each of them through node, and reads all their points through each node.
+func (u *nameUpgrade) continueFormerStreams(node int) {
+	u.t.Helper()
+	u.pointCount++
+	for _, name := range u.formerNames {
+		u.requireReply(node, "POST", "/v1/write", formatWrite(name, u.pointCount), http.StatusOK, "")
+	}
+	u.requireReply(node, "POST", influxPath, fmt.Sprint("m,host=::1 f=1 ", u.pointCount), http.StatusNoContent, "")
+	for reader := range 2 {
+		for _, name := range append(u.formerNames, influxName) {
+			u.requireReply(reader, "GET", "/v1/windows?width=100&stream="+url.QueryEscape(name), "", http.StatusOK, fmt.Sprintf(`"count":[%d]`, u.pointCount))
+		}
+	}
+}
+
+func (u *nameUpgrade) upgradeServers(names ...string) {
+	u.t.Helper()
+	script := fmt.Sprintf("#!/bin/sh\nPHASORDB_INFLUX_BUCKET_ORG=grid=north exec %q \"$@\"\n", clustertest.Binary(u.t))
+	require.NoError(u.t, renameio.WriteFile(u.binaryLink, []byte(script), 0o700))
+	for _, name := range names {
+		require.NoError(u.t, u.cluster.Terminate(name))
+		require.NoError(u.t, u.cluster.Restart(name))
+		require.Eventually(u.t, func() bool {
+			response, err := http.Get(u.cluster.GetProcess(name).HTTPURL + "/healthz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		}, recoveryTimeout, 20*time.Millisecond, name)
+	}
+}
+
+// importColumn imports one point at the given second as the stream prefix/V. A client that keeps retrying fails at the timeout.
+func (u *nameUpgrade) importColumn(binary, prefix string, second int, timeout time.Duration) error {
+	path := filepath.Join(u.t.TempDir(), "table.csv")
+	require.NoError(u.t, os.WriteFile(path, fmt.Appendf(nil, "time,V\n2024-01-01T00:00:%02dZ,1\n", second), 0o600))
+	ctx, cancel := context.WithTimeout(u.t.Context(), timeout)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, binary, "import", path, "--prefix", prefix, "--url", u.cluster.URL()).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
+func TestNamesAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	built := buildRelease(t, release{"a3b81f07", cluster.FormatVersion4, "a3b81f07"})
+	clustertest.ReserveCPUs(t, 4)
+	u := &nameUpgrade{t: t, oldBinary: built.server, binaryLink: filepath.Join(t.TempDir(), "phasordb"), formerNames: []string{"old::a", "old@" + uuid.NewString()}}
+	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))
+	u.cluster = clustertest.Start(t, localcluster.Config{Binary: u.binaryLink, NodeCount: 2})
+	newBinary, keyedID, ownID := clustertest.Binary(t), series.IDFromName("looks::keyed"), uuid.New()
+	u.requireReply(0, "POST", "/v1/write", fmt.Sprintf(`{"streams":[{"name":"own","id":%q,"times":[1],"values":[7]},`+
+		`{"name":"pmu/V","times":[1,2],"values":[100,0]},{"name":"pmu/status","id":%q,"times":[1,2],"values":[0,32768]}]}`, keyedID, ownID), http.StatusOK, "")
+	require.NoError(t, u.importColumn(u.oldBinary, "imported::a", 1, recoveryTimeout))
+	u.continueFormerStreams(0)
+	checkOwnIDs := func() {
+		u.requireReply(0, "GET", "/v1/raw?stream=own@"+keyedID.String(), "", http.StatusOK, `"values":[7]`)
+		u.requireReply(0, "GET", `/v1/raw?quantity=%22pmu/V%22`, "", http.StatusOK, `"values":[100]`)
+	}
+
+	u.upgradeServers(localcluster.NodeName(0))
+	u.continueFormerStreams(0)
+	u.continueFormerStreams(1)
+	checkOwnIDs()
+	for _, name := range []string{"new::a", "new@" + uuid.NewString()} {
+		u.requireReply(0, "POST", "/v1/write", formatWrite(name, 1), http.StatusServiceUnavailable, "format version 5")
+	}
+	u.requireReply(1, "POST", "/v1/write", formatWrite("late::a", 1), http.StatusOK, "") // The old gateway still creates former names.
+	u.requireReply(0, "POST", "/api/v2/write?bucket=other&org=north", "m f=1 1", http.StatusServiceUnavailable, "--influx-bucket-org other=north")
+
+	for _, process := range u.cluster.Processes(localcluster.RoleCoordinator, localcluster.RoleJournal) {
+		u.upgradeServers(process.Name)
+	}
+	u.upgradeServers(localcluster.NodeName(1))
+	output, err := exec.CommandContext(t.Context(), newBinary, "finalize", "--wait=1m", "--etcd", strings.Join(u.cluster.EtcdEndpoints(), ",")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for node := range 2 {
+		require.Eventually(t, func() bool {
+			status, _ := u.send(node, "POST", "/v1/write", formatWrite("new::a/V", 1))
+			return status == http.StatusOK
+		}, recoveryTimeout, 20*time.Millisecond)
+		u.continueFormerStreams(node)
+	}
+	checkOwnIDs()
+	u.requireReply(0, "GET", "/v1/raw?stream=own", "", http.StatusNotFound, "NAME@UUID")
+	u.requireReply(0, "GET", "/v1/raw?stream=late::a", "", http.StatusOK, `"times":[1]`)
+	u.requireReply(0, "POST", "/api/v2/write?bucket=grid&org=south", "m f=1 1", http.StatusServiceUnavailable, "--influx-prefixed-org south")
+
+	require.NoError(t, u.importColumn(u.oldBinary, "imported::a", 2, recoveryTimeout))
+	require.NoError(t, u.importColumn(newBinary, "imported::a", 3, recoveryTimeout))
+	require.Error(t, u.importColumn(u.oldBinary, "new::a", 1, 3*time.Second))
+	output, err = exec.CommandContext(t.Context(), u.oldBinary, "query", "latest", "new::a/V", "--url", u.cluster.URL()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "1970")
+	u.checkGoClient()
+}
+
+// checkGoClient also requires that no name has a second stream.
+func (u *nameUpgrade) checkGoClient() {
+	connection, err := client.Connect(u.t.Context(), u.cluster.URL(), client.Options{})
+	require.NoError(u.t, err)
+	defer connection.Close()
+	writer := connection.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	set, err := writer.NewStreamSet([]series.Stream{series.Named("imported::a/V")})
+	require.NoError(u.t, err)
+	ack, err := set.Write(u.t.Context(), []int64{4}, []float64{1})
+	require.NoError(u.t, err)
+	require.NoError(u.t, ack.Wait(u.t.Context()))
+	_, err = connection.Raw(u.t.Context(), series.IDFromName("imported::a/V"), series.AllTime)
+	require.ErrorContains(u.t, err, "release 0.4.0")
+	points, err := connection.Raw(u.t.Context(), connection.ResolveName("imported::a/V").ID, series.AllTime)
+	require.NoError(u.t, err)
+	require.Len(u.t, points.Times, 4)
+
+	streams, _, err := connection.FindStreams(u.t.Context(), series.StreamFilter{}, 0)
+	require.NoError(u.t, err)
+	var baseNames []string
+	for _, stream := range streams {
+		require.Equal(u.t, stream.ID, series.IDFromName(stream.Name), stream.Name)
+		baseNames = append(baseNames, stream.BaseName())
+	}
+	require.ElementsMatch(u.t, append(u.formerNames, influxName, "own", "pmu/V", "pmu/status", "imported::a/V", "late::a", "new::a/V"), baseNames)
+}
