@@ -158,7 +158,7 @@ func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Str
 		case record.Contains(stream.ID) && stream.ID == series.IDFromName(stream.Name):
 			stream.ID = series.LiteralID(stream.Name)
 		case hasID && stream.ID == suffixID, record.GetPhase() != formernames.Listed && stream.ID == series.IDFromName(stream.Name):
-			if id, isVerified := c.verifiedNames.findID(stream.Name); isVerified {
+			if id, isVerified := c.verifiedNames.findID(stream.Name); isVerified && (id == stream.ID || record.GetPhase() != formernames.Listed) {
 				stream.ID = id
 			} else {
 				unverified = append(unverified, stream)

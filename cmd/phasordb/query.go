@@ -39,7 +39,7 @@ type streamFlags struct {
 	ID       []string `help:"Select a stream by its UUID. Repeatable."`
 	Prefix   string   `help:"Select the streams whose names start with this text."`
 	Contains string   `help:"Select the streams whose names contain this text, in any letter case."`
-	Tag      []string `sep:"none" placeholder:"KEY=VALUE" help:"Select the streams that have this tag. Repeatable."`
+	Tag      []string `sep:"none" placeholder:"KEY=VALUE" help:"Select the streams that have this tag, or compare it as in 'kv>=230'. Repeatable."`
 }
 
 // buildParameters returns the query's parameters, with the non-empty pairs of name and value.

@@ -162,7 +162,7 @@ type SettingsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`                       // In nanoseconds, or 0 to keep all points.
 	UndoPeriod    int64                  `protobuf:"varint,2,opt,name=undo_period,json=undoPeriod,proto3" json:"undo_period,omitempty"`   // In nanoseconds, 0 for the default, or -1 for none. Since format version 2.
-	FormerNames   []byte                 `protobuf:"bytes,3,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // Format version 5. See docs/internals/formats/checkpoint.md.
+	FormerNames   []byte                 `protobuf:"bytes,3,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // Format version 5. See docs/internals/names.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

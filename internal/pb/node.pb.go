@@ -82,7 +82,7 @@ type RouteUpdate struct {
 	RangeCount uint32         `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	Owners     []*OwnerRoutes `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`
 	// From format version 5, in the first update and after a change: the names that keep the IDs
-	// of release 0.4.0. docs/internals/formats/checkpoint.md has the encoding.
+	// of release 0.4.0. docs/internals/names.md has the encoding.
 	FormerNames   []byte `protobuf:"bytes,4,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -415,7 +415,27 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [stream_count], properties: {stream_count: {type: integer}}}
-        default: {$ref: '#/components/responses/Error'}
+        default:
+          description: An error. If only some streams have failed, it has the outcome of each.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [code, message, retryable, may_be_stored]
+                properties:
+                  code: {type: string}
+                  message: {type: string}
+                  retryable: {type: boolean}
+                  may_be_stored: {type: boolean}
+                  streams:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, updated]
+                      properties:
+                        name: {type: string}
+                        updated: {type: boolean}
+                        error: {$ref: '#/components/schemas/Error'}
   /v1/audit:
     get:
       operationId: readAuditLog
@@ -662,7 +682,7 @@ components:
       name: tag
       in: query
       schema: {type: array, items: {type: string}}
-      description: KEY=VALUE. Selects the streams that have this tag.
+      description: KEY=VALUE, or a comparison with !=, <, <=, > or >=, which subscribe and changes refuse. Selects the streams whose tag satisfies it.
     start:
       name: start
       in: query
@@ -1042,6 +1062,7 @@ components:
         prefix: {type: string}
         contains: {type: string}
         tags: {$ref: '#/components/schemas/Tags'}
+        tag_conditions: {type: array, items: {type: string}, description: Values of the parameter tag.}
         start: {$ref: '#/components/schemas/TimeInput'}
         end: {$ref: '#/components/schemas/TimeInput'}
     Snapshot:

@@ -38,7 +38,7 @@ const (
 	fingerprintBytes = 8
 )
 
-// Record is the encoding that docs/internals/formats/checkpoint.md specifies. The zero value is Unfinalized.
+// Record is the encoding that docs/internals/names.md specifies. The zero value is Unfinalized.
 type Record string
 
 // The records that have no names.
