@@ -16,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/collector"
+	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/process/access"
@@ -43,7 +44,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	if err := c.validateURL(ctx); err != nil {
 		return err
 	}
-	devices, err := collector.LoadDevices(c.File)
+	devices, err := c37118source.LoadDevices(c.File)
 	if err != nil {
 		return err
 	}
@@ -53,12 +54,13 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	}
 	defer spool.Close()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
-	cluster := c.newDestination(logger)
+	cluster := c.newCluster(logger)
 	defer cluster.Close()
 	instance, err := collector.New(collector.Options{
-		Devices: devices, Destination: cluster, Logger: logger,
-		Spool: spool, SpoolDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
+		Devices: devices, Store: cluster, Logger: logger,
+		Spool: spool, SyncDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
 		BatchInterval: c.BatchInterval, SilenceTimeout: c.SilenceTimeout, ConfirmationTimeout: 2 * time.Second, DrainTimeout: 5 * time.Second,
+		Dial: new(net.Dialer).DialContext,
 	})
 	if err != nil {
 		return err
@@ -80,8 +82,8 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	return instance.Run(ctx)
 }
 
-// newDestination returns a destination that logs at most once a minute that a server belongs to another cluster.
-func (c *collectCommand) newDestination(logger *slog.Logger) *collector.Cluster {
+// newCluster returns a store that logs at most once a minute that a server belongs to another cluster.
+func (c *collectCommand) newCluster(logger *slog.Logger) *collector.Cluster {
 	var mutex sync.Mutex
 	var loggedAt time.Time
 	logMismatch := func(address, message string) {
@@ -93,7 +95,7 @@ func (c *collectCommand) newDestination(logger *slog.Logger) *collector.Cluster 
 				"address", address, "error", message)
 		}
 	}
-	return &collector.Cluster{Connect: func(ctx context.Context) (*client.Client, error) {
+	return &collector.Cluster{Dial: func(ctx context.Context) (*client.Client, error) {
 		return c.connect(transport.WithMismatchObserver(ctx, logMismatch))
 	}}
 }

@@ -92,11 +92,24 @@ func (f *deviceFleet) startCollector() {
 		conn, err := listener.Accept()
 		f.requireNoError(err)
 		f.t.Cleanup(func() { conn.Close() })
-		go func() { _, _ = io.Copy(io.Discard, conn) }()
-		_, err = conn.Write(c37118test.BuildConfigFrames(c37118.TypeConfig2, 1, config, 0)[0].AppendTo(nil))
-		f.requireNoError(err)
+		configFrame := c37118test.BuildConfigFrames(c37118.TypeConfig2, 1, config, 0)[0].AppendTo(nil)
+		f.requireNoError(answerCommand(conn, configFrame))
+		go func() {
+			for answerCommand(conn, configFrame) == nil {
+			}
+		}()
 		f.conns = append(f.conns, conn)
 	}
+}
+
+// answerCommand reads one command, and answers it if it requests the configuration.
+func answerCommand(conn net.Conn, configFrame []byte) error {
+	command := c37118.EncodeCommand(0, 0, 0)
+	_, err := io.ReadFull(conn, command)
+	if err == nil && c37118.Command(command[len(command)-3]) == c37118.CommandSendConfig2 {
+		_, err = conn.Write(configFrame)
+	}
+	return err
 }
 
 func (f *deviceFleet) stopCollector() {
@@ -221,7 +234,7 @@ func TestCollectLosesNothingThroughNodeCrashOutageAndRestart(t *testing.T) {
 	f.checkValues(f.connect())
 	f.stopCollector()
 	if entries, err := os.ReadDir(f.deviceFile + ".spool"); err != nil || slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return !slices.Contains([]string{"recent.json", "resolutions.json", "times.json"}, entry.Name())
+		return !slices.Contains([]string{"channels.json", "stations.json"}, entry.Name())
 	}) {
 		t.Errorf("the spool contains %v with error %v, expected only its state files", entries, err)
 	}

@@ -52,7 +52,7 @@ type importCommand struct {
 
 	UseTimestamps   bool `help:"Take the times of a COMTRADE record from its timestamps, and ignore its sample rates."`
 	IgnoreTimeCode  bool `help:"Apply --time-zone also to a COMTRADE record that states its UTC offset."`
-	SkipStreamCheck bool `help:"Store values whose scale cannot be compared with that of existing streams, because the file states none or the token lacks the scope read. Let a capture replace stored points."`
+	SkipStreamCheck bool `help:"Store values whose scale cannot be compared with that of existing streams, because the file states none or the token lacks the scope read."`
 }
 
 func (c *importCommand) parseOptions() (options tableimport.Options, err error) {

@@ -44,7 +44,7 @@ func TestCollectorLogsThatAnotherClusterAnswers(t *testing.T) {
 	defer server.Close()
 	lines := make(channelWriter, 10)
 	command := collectCommand{connectionFlags: connectionFlags{URL: server.URL}}
-	connection, err := command.newDestination(slog.New(slog.NewJSONHandler(lines, nil))).Connect(t.Context())
+	connection, err := command.newCluster(slog.New(slog.NewJSONHandler(lines, nil))).Dial(t.Context())
 	require.NoError(t, err)
 	defer connection.Close()
 	select {

@@ -169,10 +169,10 @@ groups:
         annotations:
           summary: "The collector {{ $labels.instance }} has lost frames, which devices do not resend"
       - alert: PhasorDBDeviceClockWentBack
-        expr: increase(phasordb_collect_overlapping_frames_total[10m]) > 0
+        expr: increase(phasordb_collect_backward_steps_total[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.device }} repeats earlier times, so its frames are stored under {{ $labels.device }}/overlap1/ or a higher number"
+          summary: "{{ $labels.device }} repeats earlier times, so its streams can have several versions of them"
       - alert: PhasorDBDeviceSilent
         expr: rate(phasordb_collect_received_frames_total[2m]) == 0
         for: 1m

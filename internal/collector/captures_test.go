@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/csv"
 	"io"
-	"log/slog"
 	"maps"
 	"math"
 	"math/cmplx"
@@ -13,10 +12,10 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/collector/source"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
@@ -47,14 +46,18 @@ func TestCapturesMatchValuesDecodedByWireshark(t *testing.T) {
 				server.send(piece)
 			}
 			waitUntil(t, "all frames are stored", func() bool { return len(h.destination.getPoints("site/time_quality")) == capture.frameCount })
-			if require.NoError(t, h.stop()); h.getCount(corruptBytes) != 0 {
-				t.Errorf("%d bytes were discarded, expected 0", h.getCount(corruptBytes))
+			if require.NoError(t, h.stop()); h.getCount(source.CorruptBytes) != 0 {
+				t.Errorf("%d bytes were discarded, expected 0", h.getCount(source.CorruptBytes))
 			}
 			times := slices.Sorted(maps.Keys(h.destination.getPoints("site/time_quality")))
 			rows, err := csv.NewReader(bytes.NewReader(readTestData(t, "expected/"+name+".csv"))).ReadAll()
 			require.NoError(t, err)
+			points := map[string]map[int64]float64{}
+			for name := range h.destination.points {
+				points[name] = h.destination.getPoints(name)
+			}
 			for _, row := range rows[1:] {
-				checkExpectedRow(t, h.destination, times, float64(capture.timeBase), row)
+				checkExpectedRow(t, points, times, float64(capture.timeBase), row)
 			}
 		})
 	}
@@ -63,7 +66,7 @@ func TestCapturesMatchValuesDecodedByWireshark(t *testing.T) {
 // checkExpectedRow compares one phasor of one frame. The columns are frame
 // index, SOC, FRACSEC, station, STAT, frequency, ROCOF, phasor index, phasor
 // name, magnitude and angle in degrees.
-func checkExpectedRow(t *testing.T, destination *fakeDestination, times []int64, timeBase float64, row []string) {
+func checkExpectedRow(t *testing.T, points map[string]map[int64]float64, times []int64, timeBase float64, row []string) {
 	parseColumn := func(column int) float64 {
 		text := row[column]
 		if column == 4 {
@@ -75,7 +78,7 @@ func checkExpectedRow(t *testing.T, destination *fakeDestination, times []int64,
 	}
 	frameTime := times[int(parseColumn(0))]
 	getValue := func(channel string) float64 {
-		if value, exists := destination.points["site/"+row[3]+"/"+channel][frameTime]; exists {
+		if value, exists := points["site/"+row[3]+"/"+channel][frameTime]; exists {
 			return value
 		}
 		return math.NaN()
@@ -91,30 +94,5 @@ func checkExpectedRow(t *testing.T, destination *fakeDestination, times []int64,
 		if expected := parseColumn(column); !(math.Abs(actual-expected) <= 0.001) {
 			t.Fatalf("column %d of row %q is %v, expected %v", column, row, actual, expected)
 		}
-	}
-}
-
-// BenchmarkCapture measures framing, CRC, buffering and decoding, without the network.
-func BenchmarkCapture(b *testing.B) {
-	for _, name := range []string{"pmu1_tcp", "concentrator_4_stations"} {
-		b.Run(name, func(b *testing.B) {
-			stream := readTestData(b, "streams/"+name+".bin")
-			r := newReceiver(Device{Name: "site", IDCode: c37118.PeekIDCode(stream)}, slog.New(slog.DiscardHandler), &deviceCounters{})
-			var splitter c37118.Splitter
-			var times []int64
-			var values []float64
-			var pointCount int
-			b.SetBytes(int64(len(stream)))
-			for b.Loop() {
-				for piece := range slices.Chunk(stream, tcpReadBytes) {
-					r.receiveBytes(&splitter, piece, time.Time{})
-					for _, next := range r.takeBatches(time.Time{}, false) {
-						times, values = next.decodeFrames(r.config, times[:0], values[:0])
-						pointCount += len(values)
-					}
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(pointCount), "ns/point")
-		})
 	}
 }

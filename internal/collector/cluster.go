@@ -2,71 +2,84 @@ package collector
 
 import (
 	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/collector/sender"
 	"github.com/phasordb/phasordb/series"
 )
 
-// writerBufferBytes bounds the client's copy of the unacknowledged frames.
-const writerBufferBytes = 64 << 20
+const (
+	// writerBufferBytes bounds the client's copy of the unacknowledged frames.
+	writerBufferBytes   = 64 << 20
+	maxConcurrentClaims = 64
+)
 
-// Cluster is the Destination that writes to PhasorDB. It connects at its first
-// use, so that collection can start while the cluster is down. It is safe
-// for concurrent use only after a call has succeeded.
+// Store is the database of a Collector. It needs only the scope write.
+type Store interface {
+	// Connect is called until it succeeds, and before any other method.
+	Connect(ctx context.Context) error
+	// ClaimStreams is a naming.ClaimFunc.
+	ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error)
+	// OpenStreams returns the function that writes to streams.
+	OpenStreams(streams []series.Stream) (WriteRunFunc, error)
+}
+
+// WriteRunFunc has the contract of (*client.StreamSet).WriteRun.
+type WriteRunFunc func(ctx context.Context, run series.RunID, times []int64, values []float64) (sender.Ack, error)
+
+// Cluster is the Store that writes to PhasorDB. It connects late, so that collection can start while the cluster is down.
 type Cluster struct {
-	Connect func(context.Context) (*client.Client, error)
+	Dial func(context.Context) (*client.Client, error)
 
 	client *client.Client
 	writer *client.Writer
+	claims *semaphore.Weighted
 }
 
-func (c *Cluster) ensureConnected(ctx context.Context) error {
-	if c.client != nil {
-		return nil
+// Connect implements Store.
+func (c *Cluster) Connect(ctx context.Context) (err error) {
+	if c.client, err = c.Dial(ctx); err == nil {
+		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
 	}
-	connected, err := c.Connect(ctx)
+	return err
+}
+
+// ClaimStreams implements Store.
+func (c *Cluster) ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
+	ack, err := c.writer.CreateStreams(ctx, streams...)
+	if err == nil {
+		err = ack.Wait(ctx)
+	}
+	if err == nil {
+		err = c.claims.Acquire(ctx, 1)
+	}
 	if err != nil {
-		return err
-	}
-	c.client, c.writer = connected, connected.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes})
-	return nil
-}
-
-// DescribeStreams implements Destination.
-func (c *Cluster) DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	if err := c.ensureConnected(ctx); err != nil {
 		return nil, err
 	}
-	return c.client.Describe(ctx, ids)
+	defer c.claims.Release(1)
+	ids := make([]series.StreamID, len(streams))
+	for index, stream := range streams {
+		ids[index] = c.client.ResolveName(stream.Name).ID
+	}
+	stored, err := c.client.DescribeDeclarations(ctx, ids)
+	if index := slices.Index(stored, nil); index >= 0 {
+		return nil, fmt.Errorf("stream %q was deleted just after its creation", streams[index].Name)
+	}
+	return stored, err
 }
 
-// FindNearest implements Destination.
-func (c *Cluster) FindNearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
-	if err := c.ensureConnected(ctx); err != nil {
-		return nil, err
-	}
-	return c.client.Nearest(ctx, ids, timestamp, direction)
-}
-
-// ReadPoints implements Destination.
-func (c *Cluster) ReadPoints(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
-	if err := c.ensureConnected(ctx); err != nil {
-		return nil, err
-	}
-	return c.client.RawMany(ctx, ids, interval)
-}
-
-// OpenStreams implements Destination.
-func (c *Cluster) OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error) {
-	if err := c.ensureConnected(ctx); err != nil {
-		return nil, err
-	}
+// OpenStreams implements Store.
+func (c *Cluster) OpenStreams(streams []series.Stream) (WriteRunFunc, error) {
 	set, err := c.writer.NewStreamSet(streams)
 	if err != nil {
 		return nil, err
 	}
-	return func(ctx context.Context, times []int64, values []float64) (Ack, error) {
-		return set.Write(ctx, times, values)
+	return func(ctx context.Context, run series.RunID, times []int64, values []float64) (sender.Ack, error) {
+		return set.WriteRun(ctx, run, times, values)
 	}, nil
 }
 

@@ -1,196 +1,137 @@
-// Package collector receives IEEE C37.118 data streams and writes them to a cluster.
+// Package collector receives the data streams of devices, and writes them to a cluster. Frames pass its subpackages in this order:
 //
-// Devices do not resend, so reception never waits for the cluster. Invariant: a
-// received frame is acknowledged by the cluster, or is in the queue (in memory and
-// a mirror file, and after about a second in a synced spool file), or waits for its
-// configuration, or is counted and logged as undecoded or lost.
+//  1. source decides the configuration of each frame, and assigns it to a run.
+//  2. spool keeps it until it is acknowledged.
+//  3. sender writes it, to the streams that naming derives.
+//
+// Devices do not resend, so reception never waits for the cluster or the disk. Invariant: a received frame is acknowledged, or is
+// in the spool, or is counted and logged as lost. It replaces no other frame, because the cluster keeps the values of all runs.
 package collector
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
+	"net"
 	"sync"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/collector/naming"
+	"github.com/phasordb/phasordb/internal/collector/sender"
+	"github.com/phasordb/phasordb/internal/collector/source"
+	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
+	"github.com/phasordb/phasordb/internal/collector/spool"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
 // Options configures a Collector. Every field is required.
 type Options struct {
-	Devices     []Device
-	Destination Destination
-	Logger      *slog.Logger
-	// Spool is the directory for frames that are not acknowledged within SpoolDelay.
-	Spool      vfs.FS
-	SpoolDelay time.Duration
+	Devices []c37118source.Device
+	Store   Store
+	Logger  *slog.Logger
+	// Spool is the directory of the unacknowledged frames. Those that reach SyncDelay are synced.
+	Spool     vfs.FS
+	SyncDelay time.Duration
 	// Frames are dropped when the spool and the memory have both reached their limits.
 	MaxSpoolBytes, MaxMemoryBytes int64
 	// BatchInterval is the time between two writes of one device.
 	BatchInterval time.Duration
-	// SilenceTimeout is the time without data after which a device is connected again.
-	SilenceTimeout time.Duration
-	// ConfirmationTimeout is how long the first frames of a connection wait for the answer to a second request for the configuration.
-	ConfirmationTimeout time.Duration
+	// SilenceTimeout, ConfirmationTimeout and Dial are those of c37118source.Options.
+	SilenceTimeout, ConfirmationTimeout time.Duration
+	Dial                                func(ctx context.Context, network, address string) (net.Conn, error)
 	// DrainTimeout is how long Run waits for acknowledgements after its context ends.
 	DrainTimeout time.Duration
 }
 
 // Collector runs all devices of one process. It is also their prometheus.Collector.
 type Collector struct {
-	options   Options
-	receivers []*receiver
-	listeners map[string]*listener
-	queue     *queue
-	stations  *stationRegistry
-	channels  *channelRegistry
-	// enqueueMutex is held while batches are in neither their receiver nor queue.
-	enqueueMutex sync.Mutex
+	options  Options
+	devices  *c37118source.Group
+	counters map[string]*source.Counters
+	spool    *spool.Spool
+	resolver *naming.Resolver
+	sender   *sender.Sender
+	log      *source.ThrottledLog
 	// Batches are made at multiples of BatchInterval after createdAt.
 	createdAt time.Time
-	// uncleanStopCount is 1 if the previous collector of the spool was killed or failed.
-	uncleanStopCount int64
-	killedAt         time.Time
 }
 
 // New recovers the spool and opens the UDP sockets, which Run closes.
-func New(options Options) (*Collector, error) {
-	if err := validateDevices(options.Devices); err != nil {
-		return nil, err
+func New(options Options) (_ *Collector, err error) {
+	c := &Collector{options: options, counters: map[string]*source.Counters{}, log: source.NewThrottledLog(options.Logger), createdAt: time.Now()}
+	c.spool, err = spool.Open(spool.Options{
+		Directory: options.Spool, Logger: options.Logger, SyncDelay: options.SyncDelay,
+		MaxFileBytes: options.MaxSpoolBytes, MaxMemoryBytes: options.MaxMemoryBytes,
+	})
+	if err == nil {
+		c.resolver, err = naming.OpenResolver(options.Store.ClaimStreams, options.Spool, options.Logger)
 	}
-	q, err := openQueue(options.Spool, options.MaxMemoryBytes, options.MaxSpoolBytes)
 	if err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	}
-	c := &Collector{options: options, listeners: map[string]*listener{}, queue: q, createdAt: time.Now()}
-	if c.stations, err = openStationRegistry(options.Destination, options.Spool, options.Logger); err != nil {
-		return nil, fmt.Errorf("recover spool: %w", err)
-	}
-	c.channels = newChannelRegistry(options.Destination, options.Spool, options.Logger)
-	if err := readStateFile(options.Spool, channelFileName, &c.channels.definitions); err != nil {
-		return nil, fmt.Errorf("recover spool: %w", err)
-	}
-	if err := readStateFile(options.Spool, resolutionFileName, &c.channels.resolutions); err != nil {
-		return nil, fmt.Errorf("recover spool: %w", err)
-	}
-	if lastUpdate, exists, err := readMarker(options.Spool); err != nil {
-		return nil, fmt.Errorf("recover spool: %w", err)
-	} else if exists {
-		c.uncleanStopCount = 1
-		c.killedAt, _ = time.Parse(time.RFC3339, lastUpdate) // A power loss can leave the marker empty.
+	if lostSince, isUnclean := c.spool.GetUncleanStop(); isUnclean {
 		options.Logger.Error("the previous collector did not stop cleanly: frames are lost from about last_batch until now, "+
-			"unless another collector received them; 'phasordb query completeness' lists the gaps", "last_batch", lastUpdate)
+			"unless another collector received them; 'phasordb query completeness' lists the gaps", "last_batch", lostSince)
 	}
-	for _, device := range options.Devices {
-		r := newReceiver(device, options.Logger.With("device", device.Name), &deviceCounters{})
-		r.checksGaps = true
-		if device.Address != "" {
-			r.matcher.confirmationTimeout = options.ConfirmationTimeout
-		}
-		c.receivers = append(c.receivers, r)
-		if device.Listen == "" {
-			continue
-		}
-		if c.listeners[device.Listen] == nil {
-			opened, err := openListener(device.Listen, r)
-			if err != nil {
-				c.closeListeners()
-				return nil, err
-			}
-			c.listeners[device.Listen] = opened
-		}
-		c.listeners[device.Listen].receivers[device.IDCode] = r
+	c.sender = sender.New(c.spool, &destination{Store: options.Store, resolver: c.resolver}, options.Logger, min(options.BatchInterval, options.SyncDelay/4))
+	c.devices, err = c37118source.OpenGroup(options.Devices, c37118source.Options{
+		Logger: options.Logger, SilenceTimeout: options.SilenceTimeout, ConfirmationTimeout: options.ConfirmationTimeout, Dial: options.Dial,
+		GetReadDelay: func() time.Duration { return c.computeDelayUntilBatch(options.BatchInterval / 5) },
+	})
+	if err != nil {
+		return nil, err
 	}
-	if err := c.loadUsedTimes(); err != nil {
-		c.closeListeners()
-		return nil, fmt.Errorf("recover spool: %w", err)
+	for _, r := range c.devices.Receivers {
+		c.counters[r.GetDeviceName()] = r.GetCounters()
+		if content, err := c.spool.ReadHeldFile(r.GetDeviceName()); err != nil {
+			options.Logger.Error("cannot recover the frames that waited for a configuration", "device", r.GetDeviceName(), "error", err)
+		} else {
+			r.RestoreHeldFrames(content, time.Now())
+		}
 	}
 	return c, nil
 }
 
-func (c *Collector) closeListeners() {
-	for _, l := range c.listeners {
-		l.conn.Close()
-	}
-}
-
-// Run collects until ctx ends. It then spools the frames that are not
+// Run collects until ctx ends. It then syncs the frames that are not
 // acknowledged within DrainTimeout, and returns an error if it cannot.
 func (c *Collector) Run(ctx context.Context) error {
 	logger := c.options.Logger
-	logger.Info("collecting", "devices", len(c.receivers), "spool_bytes", c.queue.getUsage().spoolBytes)
-	c.loadHeldFrames()
+	logger.Info("collecting", "devices", len(c.counters), "spool_bytes", c.spool.GetUsage().SyncedBytes)
 	deliveryCtx, stopDelivery := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDelivery()
-	var delivery, sessions, listeners sync.WaitGroup
-	d := c.newDispatcher()
-	s := &sender{queue: c.queue, submit: d.submitBatches, logger: logger}
-	delivery.Go(func() { s.sendEntries(deliveryCtx) })
-	delivery.Go(func() { d.writeDeferredBatches(deliveryCtx) })
-	delivery.Go(func() { c.removeAcknowledged(deliveryCtx) })
-	delivery.Go(func() { c.spoolBacklog(deliveryCtx) })
-	delivery.Go(func() { c.saveUsedTimes(deliveryCtx) })
-	delivery.Go(func() { c.saveUndecodedFrames(deliveryCtx) })
-	m, hasBatch := &mirror{queue: c.queue}, task.NewSignal()
-	delivery.Go(func() { c.mirrorBatches(deliveryCtx, m, hasBatch) })
-	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.logCounters(reportInterval) }) })
-	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.limitHeldFrames(time.Now()) }) })
-	for _, r := range c.receivers {
-		r.startSession(time.Now()) // Before the listeners, because it invalidates a configuration that has arrived.
-		sessions.Go(func() { c.runSessions(ctx, r) })
-	}
-	for _, l := range c.listeners {
-		listeners.Go(l.receiveDatagrams)
-	}
+	var reception, delivery sync.WaitGroup
+	hasOutput := task.NewSignal()
+	delivery.Go(func() { c.sender.Run(deliveryCtx) })
+	delivery.Go(func() { c.writeFiles(deliveryCtx, hasOutput) })
+	delivery.Go(func() { c.syncFiles(deliveryCtx) })
+	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, c.saveNames) })
+	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.logCounters(source.ReportInterval) }) })
+	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, c.limitHeldFrames) })
+	reception.Go(func() { c.devices.Run(ctx) })
 	for task.System.Sleep(ctx, c.computeDelayUntilBatch(0)) {
-		c.enqueueBatches(false)
-		hasBatch.Notify()
+		c.spoolOutput(false)
+		hasOutput.Notify()
 	}
 
-	sessions.Wait()
-	for _, l := range c.listeners {
-		interruptReader(l.conn)
-	}
-	listeners.Wait()
-	c.closeListeners()
-	c.enqueueBatches(true)
-	hasBatch.Notify()
+	reception.Wait()
+	c.spoolOutput(true)
+	c.spool.CloseSegment()
+	hasOutput.Notify()
 	for deadline := time.Now().Add(c.options.DrainTimeout); !c.isDrained() && time.Now().Before(deadline); {
-		time.Sleep(c.options.BatchInterval)
+		time.Sleep(min(c.options.BatchInterval, c.options.DrainTimeout))
 	}
 	stopDelivery()
 	delivery.Wait()
-	if err := c.writeRecentFrames(); err != nil {
-		logger.Warn("cannot save the fingerprints of the last frames: after a restart, a duplicate could enter the overlap streams", "error", err)
-	}
-	err := errors.Join(c.queue.spoolEntries(time.Now()), c.saveHeldFrames(), m.close(), c.options.Spool.SyncDirectory())
+	c.saveNames()
+	err := c.spool.Close(time.Now())
 	c.logCounters(0)
-	usage := c.queue.getUsage()
-	logger.Info("stopped", "acknowledged_points", usage.acknowledgedPoints, "spool_bytes", usage.spoolBytes)
+	usage := c.spool.GetUsage()
+	logger.Info("stopped", "acknowledged_points", c.sender.CountAcknowledgedPoints(), "spool_bytes", usage.SyncedBytes)
 	if err != nil {
-		return fmt.Errorf("spool the last %d bytes of unacknowledged frames, which may be lost: %w", usage.memoryBytes, err)
+		return fmt.Errorf("spool the last %d bytes of unacknowledged frames, which may be lost: %w", usage.MemoryBytes, err)
 	}
 	return nil
-}
-
-func (c *Collector) newDispatcher() *dispatcher {
-	writer := &frameWriter{
-		destination: c.options.Destination, stations: c.stations, channels: c.channels, logger: c.options.Logger,
-		detector: &overwriteDetector{history: c.options.Destination, devices: map[string]deviceHistory{}, initialHistories: map[string]deviceHistory{}},
-		sources:  newSourceCache(), receivers: map[string]*receiver{},
-	}
-	for _, r := range c.receivers {
-		writer.receivers[r.device.Name] = r
-	}
-	return &dispatcher{
-		writer: writer, waiting: newRound(), running: newRound(), verificationDelay: 2 * c.options.SpoolDelay,
-		verificationSlots: make(chan struct{}, maxVerificationCount),
-		silences:          silenceTracker{tolerance: maxJitter + c.options.BatchInterval, devices: map[string]*deviceSilences{}},
-	}
 }
 
 // computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.
@@ -199,105 +140,85 @@ func (c *Collector) computeDelayUntilBatch(lead time.Duration) time.Duration {
 }
 
 func (c *Collector) isDrained() bool {
-	usage := c.queue.getUsage()
-	return usage.memoryBytes+usage.spoolBytes == 0
+	usage := c.spool.GetUsage()
+	return usage.MemoryBytes+usage.SyncedBytes == 0
 }
 
-// measureHeldFrames is getHeldUsage for all receivers.
-func (c *Collector) measureHeldFrames(now time.Time) (totalBytes int64, heldSince time.Time) {
-	heldSince = now
-	for _, r := range c.receivers {
-		heldBytes, firstArrival := r.getHeldUsage(now)
-		totalBytes, heldSince = totalBytes+int64(heldBytes), selectEarlierTime(heldSince, firstArrival)
+// spoolOutput moves the frames of all receivers to the spool.
+func (c *Collector) spoolOutput(isFinal bool) {
+	now := time.Now()
+	batches := make([]source.Batch, 0, len(c.counters))
+	others := map[*c37118source.Receiver]source.Output{}
+	for _, r := range c.devices.Receivers {
+		output := r.TakeOutput(now, isFinal)
+		if batches = append(batches, output.Batches...); len(output.Undecoded) > 0 || len(output.HeldLog) > 0 || output.ReplacesHeldLog {
+			others[r] = output
+		}
+	}
+	for _, dropped := range c.spool.Append(batches, now) {
+		device, _, _, _ := dropped.Schema.Decode() // A receiver has encoded it.
+		c.counters[device.Name].RecordProblem(source.DroppedFrames, dropped.FrameCount, "received at "+now.UTC().Format(time.RFC3339Nano))
+	}
+	for r, output := range others {
+		for _, undecoded := range output.Undecoded {
+			if !c.spool.Archive(r.GetDeviceName(), undecoded) {
+				r.GetCounters().RecordProblem(source.DroppedFrames, undecoded.FrameCount, "the spool or its share for .undecoded files is full")
+			}
+		}
+		if len(output.HeldLog) > 0 || output.ReplacesHeldLog {
+			c.spool.UpdateHeldFile(r.GetDeviceName(), output.HeldLog, output.ReplacesHeldLog)
+		}
+	}
+}
+
+// measureHeldFrames is GetHeldUsage for all receivers.
+func (c *Collector) measureHeldFrames() (totalBytes int64, heldSince time.Time) {
+	heldSince = time.Now()
+	for _, r := range c.devices.Receivers {
+		heldBytes, firstArrival := r.GetHeldUsage(heldSince)
+		if totalBytes += int64(heldBytes); firstArrival.Before(heldSince) {
+			heldSince = firstArrival
+		}
 	}
 	return totalBytes, heldSince
 }
 
-// limitHeldFrames lets frames wait beyond maxHoldDuration only within the memory limit.
-func (c *Collector) limitHeldFrames(now time.Time) {
-	if totalBytes, _ := c.measureHeldFrames(now); totalBytes+c.queue.getUsage().memoryBytes > c.options.MaxMemoryBytes {
-		for _, r := range c.receivers {
-			r.expireHeldFrames(now)
+// limitHeldFrames lets frames wait long for a configuration only within the memory limit.
+func (c *Collector) limitHeldFrames() {
+	if totalBytes, _ := c.measureHeldFrames(); totalBytes+c.spool.GetUsage().MemoryBytes > c.options.MaxMemoryBytes {
+		for _, r := range c.devices.Receivers {
+			r.ExpireHeldFrames(time.Now())
 		}
 	}
 }
 
-// enqueueBatches moves the frames of all receivers to the queue.
-func (c *Collector) enqueueBatches(isFinal bool) {
-	c.enqueueMutex.Lock()
-	defer c.enqueueMutex.Unlock()
-	now := time.Now()
-	var batches []batch
-	var owners []*receiver
-	for _, r := range c.receivers {
-		for _, next := range r.takeBatches(now, isFinal) {
-			batches, owners = append(batches, next), append(owners, r)
-		}
-	}
-	for len(batches) > 0 {
-		count, size := 1, batches[0].countMemoryBytes()
-		for ; count < len(batches) && size+batches[count].countMemoryBytes() <= targetFileBytes; count++ {
-			size += batches[count].countMemoryBytes()
-		}
-		// Without the copy, one entry would keep the frames of all in memory.
-		if !c.queue.add(slices.Clone(batches[:count]), now) {
-			for index, r := range owners[:count] {
-				r.counters.recordProblem(droppedFrames, batches[index].frameCount, "received at "+now.UTC().Format(time.RFC3339Nano))
-			}
-		}
-		batches, owners = batches[count:], owners[count:]
+func (c *Collector) writeFiles(ctx context.Context, hasOutput task.Signal) {
+	for task.System.Wait(ctx, hasOutput) {
+		_, heldSince := c.measureHeldFrames()
+		c.log.LogError("cannot write to the spool: a kill would lose the frames in memory", c.spool.WriteFiles(heldSince))
 	}
 }
 
-func (c *Collector) removeAcknowledged(ctx context.Context) {
-	var failures throttledLog
-	task.System.Repeat(ctx, c.options.BatchInterval, func() {
-		if err := c.queue.removeAcknowledged(); err != nil {
-			failures.logError(c.options.Logger, "cannot complete a write: its frames are sent again", err)
-			task.System.Sleep(ctx, retryDelay)
-		}
-	})
-}
-
-func (c *Collector) mirrorBatches(ctx context.Context, m *mirror, hasBatch task.Signal) {
-	var failures throttledLog
-	for task.System.Wait(ctx, hasBatch) {
-		if err := c.updateMirrors(m); err != nil {
-			failures.logError(c.options.Logger, "cannot write to the spool: a kill would lose the frames in memory", err)
-		}
-	}
-}
-
-// updateMirrors removes released frames from a heldFile only after the update of m, so that a kill between the two loses none.
-func (c *Collector) updateMirrors(m *mirror) error {
-	heldBytes, heldSince := c.measureHeldFrames(time.Now())
-	updates := c.listHeldUpdates(heldBytes+c.queue.getUsage().memoryBytes <= c.queue.getFreeSpoolBytes())
-	err := m.update(heldSince)
-	for _, update := range updates {
-		err = cmp.Or(err, update.receiver.heldFile.applyUpdate(c.options.Spool, update))
-	}
-	return err
-}
-
-func (c *Collector) spoolBacklog(ctx context.Context) {
-	var failures throttledLog
-	var wasSpooling bool
-	task.System.Repeat(ctx, c.options.SpoolDelay/4, func() {
-		if err := c.queue.spoolEntries(time.Now().Add(-c.options.SpoolDelay)); err != nil {
-			failures.logError(c.options.Logger, "cannot write to the spool: frames stay in memory, up to its limit", err)
-		}
-		isSpooling := c.queue.getUsage().spoolBytes > 0
-		if isSpooling && !wasSpooling {
+func (c *Collector) syncFiles(ctx context.Context) {
+	var hadBacklog bool
+	task.System.Repeat(ctx, c.options.SyncDelay/4, func() {
+		c.log.LogError("cannot sync the spool: frames stay in memory, up to its limit", c.spool.SyncFiles(time.Now()))
+		hasBacklog := c.spool.GetUsage().SyncedBytes > 0
+		if hasBacklog && !hadBacklog {
 			c.options.Logger.Warn("the cluster has not acknowledged all frames: they are kept in the spool")
-		} else if wasSpooling && !isSpooling {
+		} else if hadBacklog && !hasBacklog {
 			c.options.Logger.Info("the spool is empty")
 		}
-		wasSpooling = isSpooling
+		hadBacklog = hasBacklog
 	})
+}
+
+func (c *Collector) saveNames() {
+	c.log.LogError("cannot save the names of the stations and channels: the next start looks them up again", c.resolver.Save(c.options.Spool))
 }
 
 func (c *Collector) logCounters(minInterval time.Duration) {
-	for _, r := range c.receivers {
-		r.counters.logIncreases(r.logger, time.Now(), minInterval)
+	for _, r := range c.devices.Receivers {
+		r.LogProblems(time.Now(), minInterval)
 	}
 }

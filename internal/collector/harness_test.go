@@ -2,18 +2,25 @@ package collector
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/collector/sender"
+	"github.com/phasordb/phasordb/internal/collector/source"
+	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
+	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/formats/c37118/c37118test"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
@@ -21,9 +28,6 @@ import (
 )
 
 const (
-	testIDCode   = 7
-	testRate     = 50
-	firstSecond  = 1_700_000_000
 	testStream   = "site/PMU/VA.magnitude"
 	testDeadline = 30 * time.Second
 )
@@ -37,46 +41,16 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	}
 }
 
-// buildConfig returns one station with integer polar phasors, whose magnitudes have the factor scale.
-func buildConfig(scale float64, phasorNames ...string) *c37118.Config {
-	station := c37118.Station{Name: "PMU", IDCode: 1, Format: c37118.FormatPolar, NominalFrequency: 50}
-	for _, name := range phasorNames {
-		station.Phasors = append(station.Phasors, c37118.Phasor{Name: name, Scale: c37118.Scale{Multiplier: scale * 1e5}})
-	}
-	return &c37118.Config{TimeBase: 1e6, DataRate: testRate, Stations: []c37118.Station{station}}
-}
-
-func encodeConfigFrames(frameType c37118.FrameType, idCode uint16, config *c37118.Config) (stream []byte) {
-	for _, frame := range c37118test.BuildConfigFrames(frameType, idCode, config, 40) {
-		stream = frame.AppendTo(stream)
-	}
-	return stream
-}
-
-func getFrameTime(index int) int64 { return firstSecond*1e9 + int64(index)*1e9/testRate }
-
-// encodeDataFrames returns the frames [start, end). The first magnitude of each is its index.
-func encodeDataFrames(idCode uint16, config *c37118.Config, status uint16, start, end int) (stream []byte) {
-	for index := start; index < end; index++ {
-		body := make([]byte, config.DataBytes())
-		copy(body, c37118test.Pack(status, uint16(index)))
-		stream = c37118.Frame{
-			Version: 1, IDCode: idCode, Seconds: uint32(firstSecond + index/testRate), Fraction: uint32(index % testRate * 1e6 / testRate), Body: body,
-		}.AppendTo(stream)
-	}
-	return stream
-}
-
-// fakeDestination stores points in maps. While it is paused, writes stay unacknowledged.
+// fakeDestination is a Store in memory. While it is paused, writes stay unacknowledged.
 type fakeDestination struct {
-	mutex       sync.Mutex
-	streams     map[series.StreamID]*series.Stream
-	points      map[string]map[int64]float64
-	isPaused    bool
-	isWriteOnly bool
-	isDamaged   bool
-	readCount   int
-	pending     []*fakeAck
+	mutex   sync.Mutex
+	streams map[series.StreamID]*series.Stream
+	// points has the versions of each stream name and time.
+	points   map[string]map[int64]map[series.RunID]float64
+	isPaused bool
+	// ClaimStreams fails for the names with damagedPrefix, and writes to those with refusedPrefix fail.
+	damagedPrefix, refusedPrefix string
+	pending                      []*fakeAck
 }
 
 type fakeAck struct {
@@ -89,96 +63,61 @@ func (a *fakeAck) Done() <-chan struct{} { return a.done }
 func (a *fakeAck) Err() error            { return a.err }
 
 func newFakeDestination() *fakeDestination {
-	return &fakeDestination{streams: map[series.StreamID]*series.Stream{}, points: map[string]map[int64]float64{}}
+	return &fakeDestination{streams: map[series.StreamID]*series.Stream{}, points: map[string]map[int64]map[series.RunID]float64{}}
 }
 
-func (d *fakeDestination) DescribeStreams(_ context.Context, ids []series.StreamID) (streams []*series.Stream, _ error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isWriteOnly {
-		return nil, series.Errorf(series.CodeForbidden, "the token lacks the scope read")
-	}
-	if d.isDamaged {
-		return nil, series.Errorf(series.CodeDataLoss, "the metadata is missing")
-	}
-	for _, id := range ids {
-		streams = append(streams, d.streams[id])
-	}
-	return streams, nil
-}
+func (d *fakeDestination) Connect(context.Context) error { return nil }
 
-func (d *fakeDestination) ReadPoints(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
-	streams, err := d.DescribeStreams(ctx, ids)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.readCount++
-	results := make([]series.Points, len(ids))
-	for index, stream := range streams {
-		if stream == nil {
-			continue
-		}
-		result := &results[index]
-		for pointTime := range d.points[stream.Name] {
-			if pointTime >= interval.Start && pointTime < interval.End {
-				result.Times = append(result.Times, pointTime)
-			}
-		}
-		slices.Sort(result.Times)
-		for _, pointTime := range result.Times {
-			result.Values = append(result.Values, d.points[stream.Name][pointTime])
-		}
-	}
-	return results, err
-}
-
-func (d *fakeDestination) FindNearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
-	streams, err := d.DescribeStreams(ctx, ids)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.readCount++
-	nearest, isForward := make([]*series.Point, len(ids)), direction == series.Forward
-	for index, stream := range streams {
-		if stream == nil {
-			continue
-		}
-		var found series.Point
-		for pointTime := range d.points[stream.Name] {
-			if pointTime >= timestamp == isForward && (nearest[index] == nil || pointTime < found.Time == isForward) {
-				found.Time, nearest[index] = pointTime, &found
-			}
-		}
-	}
-	return nearest, err
-}
-
-func (d *fakeDestination) OpenStreams(_ context.Context, streams []series.Stream) (WriteFunc, error) {
+func (d *fakeDestination) ClaimStreams(_ context.Context, streams []series.Stream) (stored []*series.Stream, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, stream := range streams {
-		if err := stream.Validate(); err != nil {
-			return nil, err
+		if d.damagedPrefix != "" && strings.HasPrefix(stream.Name, d.damagedPrefix) {
+			return nil, series.Errorf(series.CodeDataLoss, "the metadata is missing")
 		}
-		if d.points[stream.Name] == nil {
-			d.streams[stream.ID], d.points[stream.Name] = &stream, map[int64]float64{}
-		}
+		d.streams[stream.ID] = cmp.Or(d.streams[stream.ID], &stream)
+		stored = append(stored, d.streams[stream.ID])
 	}
-	return func(_ context.Context, times []int64, values []float64) (Ack, error) {
-		if len(values) != len(times)*len(streams) {
-			return nil, errors.New("the number of values does not match the streams")
-		}
-		times, values = append([]int64(nil), times...), append([]float64(nil), values...)
-		ack := &fakeAck{done: make(chan struct{}), store: func() {
-			for index, value := range values {
-				d.points[streams[index%len(streams)].Name][times[index/len(streams)]] = value
-			}
-		}}
+	return stored, nil
+}
+
+func (d *fakeDestination) setFaults(damagedPrefix, refusedPrefix string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.damagedPrefix, d.refusedPrefix = damagedPrefix, refusedPrefix
+}
+
+func (d *fakeDestination) OpenStreams(streams []series.Stream) (WriteRunFunc, error) {
+	return func(_ context.Context, run series.RunID, times []int64, values []float64) (sender.Ack, error) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
+		if d.refusedPrefix != "" && strings.HasPrefix(streams[0].Name, d.refusedPrefix) {
+			return nil, series.Errorf(series.CodeUnavailable, "the write is refused")
+		}
+		times, values = slices.Clone(times), slices.Clone(values)
+		ack := &fakeAck{done: make(chan struct{}), store: func() {
+			for index, value := range values {
+				d.storePoint(streams[index%len(streams)].Name, times[index/len(streams)], run, value)
+			}
+		}}
 		if d.pending = append(d.pending, ack); !d.isPaused {
 			d.completePending(nil)
 		}
 		return ack, nil
 	}, nil
+}
+
+func (d *fakeDestination) storePoint(name string, pointTime int64, run series.RunID, value float64) {
+	if d.points[name] == nil {
+		d.points[name] = map[int64]map[series.RunID]float64{}
+	}
+	if d.points[name][pointTime] == nil {
+		d.points[name][pointTime] = map[series.RunID]float64{}
+	}
+	if stored, exists := d.points[name][pointTime][run]; run.IsZero() || exists && math.Float64bits(stored) != math.Float64bits(value) {
+		panic(fmt.Sprintf("run %s has the values %v and %v at %d in %s", run, stored, value, pointTime, name))
+	}
+	d.points[name][pointTime][run] = value
 }
 
 func (d *fakeDestination) completePending(err error) {
@@ -199,22 +138,45 @@ func (d *fakeDestination) setPaused(isPaused bool, err error) {
 	d.isPaused = isPaused
 }
 
-func (d *fakeDestination) getPoints(name string) map[int64]float64 {
+// getVersions returns the distinct values of each time, the preferred one first.
+func (d *fakeDestination) getVersions(name string) map[int64][]float64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return maps.Clone(d.points[name])
+	versions := map[int64][]float64{}
+	for pointTime, values := range d.points[name] {
+		for _, run := range slices.SortedFunc(maps.Keys(values), series.RunID.Compare) {
+			if !slices.Contains(versions[pointTime], values[run]) {
+				versions[pointTime] = append(versions[pointTime], values[run])
+			}
+		}
+	}
+	return versions
+}
+
+// getPoints returns the preferred values.
+func (d *fakeDestination) getPoints(name string) map[int64]float64 {
+	points := map[int64]float64{}
+	for pointTime, values := range d.getVersions(name) {
+		points[pointTime] = values[0]
+	}
+	return points
 }
 
 // requireFrames waits until the stream has the frames [start, end), and checks that their values are index*scale.
 func (d *fakeDestination) requireFrames(t *testing.T, name string, start, end int, scale float64) {
 	t.Helper()
-	waitUntil(t, "the last frame of "+name+" is stored", func() bool {
-		_, exists := d.getPoints(name)[getFrameTime(end-1)]
-		return exists
+	var points map[int64]float64
+	waitUntil(t, "the frames of "+name+" are stored", func() bool {
+		points = d.getPoints(name)
+		for index := start; index < end; index++ {
+			if _, exists := points[testframes.GetTime(index)]; !exists {
+				return false
+			}
+		}
+		return true
 	})
-	points := d.getPoints(name)
 	for index := start; index < end; index++ {
-		if actual, exists := points[getFrameTime(index)]; !exists || actual != float64(index)*scale {
+		if actual, exists := points[testframes.GetTime(index)]; !exists || actual != float64(index)*scale {
 			t.Fatalf("frame %d of %s has value %v (stored=%t), expected %v", index, name, actual, exists, float64(index)*scale)
 		}
 	}
@@ -230,15 +192,15 @@ type harness struct {
 }
 
 // startCollector runs a collector with short intervals. adjust may be nil.
-func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devices ...Device) *harness {
+func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devices ...c37118source.Device) *harness {
 	t.Helper()
 	spool, err := disk.Open()
 	require.NoError(t, err)
 	h := &harness{destination: newFakeDestination()}
 	options := Options{
-		Devices: devices, Destination: h.destination, Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
-		Spool: spool, SpoolDelay: 20 * time.Millisecond, MaxSpoolBytes: 1 << 30, MaxMemoryBytes: 1 << 30,
-		BatchInterval: 2 * time.Millisecond, SilenceTimeout: testDeadline, DrainTimeout: 50 * time.Millisecond,
+		Devices: devices, Store: h.destination, Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
+		Spool: spool, SyncDelay: 20 * time.Millisecond, MaxSpoolBytes: 1 << 30, MaxMemoryBytes: 1 << 30,
+		BatchInterval: 2 * time.Millisecond, SilenceTimeout: testDeadline, DrainTimeout: 50 * time.Millisecond, Dial: new(net.Dialer).DialContext,
 	}
 	if adjust != nil {
 		adjust(&options)
@@ -257,14 +219,9 @@ func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devic
 	return h
 }
 
-// startDispatcher returns a dispatcher of c, whose task runs until the test ends.
-func startDispatcher(t *testing.T, c *Collector) *dispatcher {
-	d := c.newDispatcher()
-	go d.writeDeferredBatches(t.Context())
-	return d
+func (h *harness) getCount(kind source.Counter) int {
+	return int(h.devices.Receivers[0].GetCounters().Get(kind))
 }
-
-func (h *harness) getCount(kind counter) int { return int(h.receivers[0].counters.totals[kind].Load()) }
 
 // tcpDevice is the device's end of TCP connections, which a test drives step by step.
 type tcpDevice struct {
@@ -273,11 +230,14 @@ type tcpDevice struct {
 	conn     net.Conn
 }
 
-func listenTCP(t testing.TB) (*tcpDevice, Device) {
+// listenTCP returns a device that need not confirm its configuration.
+func listenTCP(t testing.TB) (*tcpDevice, c37118source.Device) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	return &tcpDevice{t: t, listener: listener}, Device{Name: "site", IDCode: testIDCode, Address: "tcp://" + listener.Addr().String()}
+	return &tcpDevice{t: t, listener: listener}, c37118source.Device{
+		Name: "site", IDCode: testframes.IDCode, Address: "tcp://" + listener.Addr().String(), TrustFirstConfig: true,
+	}
 }
 
 func (d *tcpDevice) accept() {
@@ -316,6 +276,6 @@ func (d *tcpDevice) startStreaming(config *c37118.Config) {
 	d.t.Helper()
 	d.accept()
 	d.waitForCommand(c37118.CommandSendConfig2)
-	d.send(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config))
+	d.send(testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config))
 	d.waitForCommand(c37118.CommandStart)
 }

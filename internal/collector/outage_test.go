@@ -2,221 +2,267 @@ package collector
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
-	"log/slog"
+	"maps"
 	"math/rand/v2"
-	"strings"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/collector/source"
+	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
+	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
-	"github.com/phasordb/phasordb/internal/formats/c37118/c37118test"
-	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
-// sendDuringOutage pauses the destination, and sends frameCount frames in groups
-// of 100, each once the collector has queued or dropped the previous one.
-func sendDuringOutage(t *testing.T, h *harness, server *tcpDevice, frameCount int, isReady func() bool) {
-	config := buildConfig(1, "VA")
-	h.destination.setPaused(true, nil)
-	server.startStreaming(config)
-	for start := 0; start < frameCount; start += 100 {
-		server.send(encodeDataFrames(testIDCode, config, 0, start, start+100))
-		waitUntil(t, "the frames are queued", func() bool {
-			r := h.receivers[0]
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			return h.getCount(receivedFrames) == start+100 && len(r.batches) == 0
+// pipeDevices runs devices on the fake clock of synctest. Each answers every request for its configuration.
+type pipeDevices struct {
+	t      *testing.T
+	config *c37118.Config
+	mutex  sync.Mutex
+	// conns has the open connections by address.
+	conns map[string][]net.Conn
+	// answersOnce makes a connection get only one configuration.
+	answersOnce bool
+}
+
+func simulateDevices(t *testing.T, run func(*testing.T, *pipeDevices)) {
+	synctest.Test(t, func(t *testing.T) {
+		run(t, &pipeDevices{t: t, config: testframes.BuildConfig(1, "VA"), conns: map[string][]net.Conn{}})
+	})
+}
+
+func (p *pipeDevices) dial(_ context.Context, _, address string) (net.Conn, error) {
+	collectorEnd, conn := net.Pipe()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.conns[address] = append(p.conns[address], conn)
+	go func() {
+		defer conn.Close()
+		buffer, isAnswered := make([]byte, 100), false
+		for size, err := conn.Read(buffer); err == nil; size, err = conn.Read(buffer) {
+			isRequest := c37118.Command(buffer[size-3]) == c37118.CommandSendConfig2
+			if isRequest && (!isAnswered || !p.answersOnce) {
+				_, _ = conn.Write(testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, p.config)) // The next read fails too.
+				isAnswered = true
+			}
+		}
+	}()
+	return collectorEnd, nil
+}
+
+// start runs a collector with the intervals of the command. It has the device "site", unless adjust changes that.
+func (p *pipeDevices) start(disk *memfs.Disk, destination *fakeDestination, adjust func(*Options)) *harness {
+	h := startCollector(p.t, disk, func(options *Options) {
+		options.Store, options.Dial, options.BatchInterval, options.SyncDelay = destination, p.dial, 50*time.Millisecond, time.Second
+		if options.SilenceTimeout, options.ConfirmationTimeout, options.DrainTimeout = time.Hour, 2*time.Second, 5*time.Second; adjust != nil {
+			adjust(options)
+		}
+	}, newPipeDevice("site"))
+	h.destination = destination
+	time.Sleep(time.Second / 2)
+	return h
+}
+
+func newPipeDevice(name string) c37118source.Device {
+	return c37118source.Device{Name: name, IDCode: testframes.IDCode, Address: "tcp://" + name + ":1"}
+}
+
+// sendFrames sends the frames [start, end) to every collector, 10 at a time. Their magnitudes are their indexes plus offset.
+func (p *pipeDevices) sendFrames(start, end, offset int) {
+	for first := start; first < end; first += 10 {
+		var stream []byte
+		new(c37118.Splitter).Push(testframes.EncodeData(testframes.IDCode, p.config, 0, first, min(first+10, end)), func(frame c37118.Frame) {
+			binary.BigEndian.PutUint16(frame.Body[2:], binary.BigEndian.Uint16(frame.Body[2:])+uint16(offset))
+			stream = frame.AppendTo(stream)
 		})
-		waitUntil(t, "the collector is ready for more frames", isReady)
+		p.mutex.Lock()
+		conns := slices.Concat(slices.Collect(maps.Values(p.conns))...)
+		p.mutex.Unlock()
+		for _, conn := range conns {
+			_, _ = conn.Write(stream) // The collector can have closed it.
+		}
+		time.Sleep(10 * time.Second / testframes.Rate)
 	}
 }
 
-func TestOutageLargerThanMemoryLosesNothingAcrossRestart(t *testing.T) {
-	const frameCount, memoryBytes = 5000, 16 << 10
-	server, device := listenTCP(t)
-	disk := memfs.New()
-	h := startCollector(t, disk, func(options *Options) { options.MaxMemoryBytes = memoryBytes }, device)
-	sendDuringOutage(t, h, server, frameCount, func() bool { return h.queue.getUsage().memoryBytes < memoryBytes/4 })
-	if require.NoError(t, h.stop()); disk.UsedBytes() < 4*memoryBytes {
-		t.Fatalf("the spool has %d bytes, expected far more than the memory limit", disk.UsedBytes())
-	}
-	disk.Crash(rand.New(rand.NewPCG(1, 2)))
-
-	restarted := startCollector(t, disk, nil, device)
-	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
-	waitUntil(t, "the spool files are removed", restarted.isDrained)
-	require.NoError(t, restarted.stop())
-	spool, err := disk.Open()
-	require.NoError(t, err)
-	for _, name := range []string{timesFileName, resolutionFileName} { // The only files that a clean stop leaves.
-		require.NoError(t, spool.Remove(name))
-	}
-	require.NoError(t, spool.SyncDirectory())
-	if disk.UsedBytes() != 0 || restarted.uncleanStopCount != 0 {
-		t.Fatalf("the spool has %d bytes and uncleanStopCount=%d, expected 0 and 0", disk.UsedBytes(), restarted.uncleanStopCount)
-	}
+// kill returns the disk as it is now. The collector then stops without effect on destination, which must be paused.
+func (h *harness) kill(disk *memfs.Disk) *memfs.Disk {
+	synctest.Wait()
+	survivor := disk.Clone()
+	_ = h.stop()
+	h.destination.setPaused(true, errors.New("the collector is killed"))
+	return survivor
 }
 
-func TestKillLosesNoQueuedFrameAndIsReported(t *testing.T) {
-	const frameCount = 1000
-	server, device := listenTCP(t)
-	disk := memfs.New()
-	h := startCollector(t, disk, func(options *Options) { options.SpoolDelay = time.Hour }, device)
-	sendDuringOutage(t, h, server, frameCount, func() bool { return true })
-	queuedAt := string(textformat.AppendTime(nil, time.Now().UnixNano()))
-	waitUntil(t, "the mirror is updated", func() bool {
-		lastUpdate, _, _ := readMarker(h.options.Spool)
-		return lastUpdate > queuedAt
+func newPausedDestination() *fakeDestination {
+	destination := newFakeDestination()
+	destination.isPaused = true
+	return destination
+}
+
+func TestOutage(t *testing.T) {
+	t.Run("LargerThanMemoryAcrossAPowerLoss", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			const frameCount, memoryBytes = 5000, 4 << 10
+			disk := memfs.New()
+			h := p.start(disk, newPausedDestination(), func(options *Options) { options.MaxMemoryBytes = memoryBytes })
+			p.sendFrames(0, frameCount, 0)
+			require.NoError(t, h.stop())
+			require.Greater(t, disk.UsedBytes(), int64(4*memoryBytes))
+			disk.Crash(rand.New(rand.NewPCG(1, 2)))
+
+			restarted := p.start(disk, newFakeDestination(), nil)
+			restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
+			require.NoError(t, restarted.stop())
+			require.NotContains(t, restarted.log.String(), "level=ERROR")
+			directory, err := disk.Open()
+			require.NoError(t, err)
+			names, err := directory.List()
+			require.NoError(t, err)
+			require.Equal(t, []string{"channels.json", "stations.json"}, names)
+		})
 	})
-	_, err := h.options.Spool.Create(formatFileName(frameCount, mirrorSuffix)) // The kill interrupts this file.
-	require.NoError(t, err)
-
-	restarted := startCollector(t, disk.Clone(), nil, device)
-	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
-	waitUntil(t, "the spool is empty", restarted.isDrained)
-	if actual := restarted.queue.getUsage().corruptFileCount; actual != 0 {
-		t.Errorf("corruptFileCount=%d, expected 0", actual)
-	}
-	if require.NoError(t, restarted.stop()); restarted.uncleanStopCount != 1 || !strings.Contains(restarted.log.String(), "did not stop cleanly") {
-		t.Fatalf("uncleanStopCount=%d, expected 1 and a message in the log:\n%s", restarted.uncleanStopCount, &restarted.log)
-	}
-}
-
-func TestFullBufferCountsAndLogsEveryDroppedFrame(t *testing.T) {
-	const frameCount = 3000
-	server, device := listenTCP(t)
-	h := startCollector(t, memfs.New(), func(options *Options) { options.MaxMemoryBytes, options.MaxSpoolBytes = 8<<10, 8<<10 }, device)
-	sendDuringOutage(t, h, server, frameCount, func() bool { return true })
-	h.destination.setPaused(false, nil)
-	waitUntil(t, "every frame is stored or counted", func() bool {
-		return len(h.destination.getPoints(testStream))+h.getCount(droppedFrames) == frameCount
+	t.Run("KillLosesNoBatchAndIsReported", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			disk := memfs.New()
+			h := p.start(disk, newPausedDestination(), nil)
+			p.sendFrames(0, 170, 0)
+			restarted := p.start(h.kill(disk), newFakeDestination(), nil)
+			restarted.destination.requireFrames(t, testStream, 0, 170, 1)
+			require.NoError(t, restarted.stop())
+			require.Zero(t, restarted.spool.GetUsage())
+			require.Contains(t, restarted.log.String(), "did not stop cleanly")
+		})
 	})
-	if require.NoError(t, h.stop()); h.getCount(droppedFrames) == 0 || !strings.Contains(h.log.String(), "the buffer is full") {
-		t.Fatalf("%d frames were dropped, expected some and a message in the log:\n%s", h.getCount(droppedFrames), &h.log)
+	t.Run("FullBufferCountsEveryDroppedFrame", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			const frameCount = 3000
+			h := p.start(memfs.New(), newPausedDestination(), func(options *Options) { options.MaxMemoryBytes, options.MaxSpoolBytes = 8<<10, 8<<10 })
+			p.sendFrames(0, frameCount, 0)
+			h.destination.setPaused(false, nil)
+			require.NoError(t, h.stop())
+			require.Positive(t, h.getCount(source.DroppedFrames))
+			require.Equal(t, frameCount, len(h.destination.getPoints(testStream))+h.getCount(source.DroppedFrames))
+			require.Contains(t, h.log.String(), "the buffer is full")
+		})
+	})
+	t.Run("FailedWritesAreRepeated", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			h := p.start(memfs.New(), newPausedDestination(), nil)
+			for start := 0; start < 600; start += 200 {
+				p.sendFrames(start, start+200, 0)
+				h.destination.setPaused(start < 400, errors.New("the write failed"))
+			}
+			h.destination.requireFrames(t, testStream, 0, 600, 1)
+		})
+	})
+}
+
+func TestDiskFault(t *testing.T) {
+	t.Run("StopsNoDelivery", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			disk := memfs.New()
+			disk.SetCapacity(0)
+			h := p.start(disk, newFakeDestination(), func(options *Options) { options.MaxMemoryBytes = 8 << 10 })
+			p.sendFrames(0, 3000, 0)
+			h.destination.requireFrames(t, testStream, 0, 3000, 1)
+			require.NoError(t, h.stop())
+		})
+	})
+	t.Run("FailsTheStopDuringAnOutage", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			disk := memfs.New()
+			disk.SetCapacity(0)
+			h := p.start(disk, newPausedDestination(), nil)
+			p.sendFrames(0, 100, 0)
+			require.ErrorIs(t, h.stop(), syscall.ENOSPC)
+		})
+	})
+	t.Run("UnreadableFileDelaysOnlyItsFrames", func(t *testing.T) {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			disk := memfs.New()
+			h := p.start(disk, newPausedDestination(), nil)
+			p.sendFrames(0, 1000, 0)
+			require.NoError(t, h.stop())
+			var isRepaired atomic.Bool
+			disk.InjectErrors(func(operation memfs.Operation) error {
+				if operation.Name == "0000000000000000.segment" && !isRepaired.Load() {
+					return syscall.EIO
+				}
+				return nil
+			})
+			restarted := p.start(disk, newFakeDestination(), nil)
+			restarted.destination.requireFrames(t, testStream, 100, 1000, 1)
+			require.Less(t, len(restarted.destination.getPoints(testStream)), 1000)
+			isRepaired.Store(true)
+			restarted.destination.requireFrames(t, testStream, 0, 1000, 1)
+		})
+	})
+}
+
+func TestBlockedDeviceDelaysNoOther(t *testing.T) {
+	for name, prefixes := range map[string][2]string{"DamagedMetadata": {"new/", ""}, "RefusedWrites": {"", "new/"}} {
+		t.Run(name, func(t *testing.T) {
+			simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+				disk, destination := memfs.New(), newFakeDestination()
+				destination.setFaults(prefixes[0], prefixes[1])
+				addDevice := func(options *Options) { options.Devices = slices.Insert(options.Devices, 0, newPipeDevice("new")) }
+				for start := 0; start < 1000; start += 500 {
+					h := p.start(disk, destination, addDevice)
+					p.sendFrames(start, start+500, 0)
+					require.Len(t, destination.getPoints(testStream), start+500)
+					require.Zero(t, len(destination.getPoints("new/PMU/VA.magnitude")))
+					if start == 0 {
+						require.NoError(t, h.stop())
+					}
+				}
+				destination.setFaults("", "")
+				destination.requireFrames(t, "new/PMU/VA.magnitude", 0, 1000, 1)
+			})
+		})
 	}
 }
 
-func TestRunFailsIfUnacknowledgedFramesCannotBeSpooled(t *testing.T) {
-	server, device := listenTCP(t)
-	disk := memfs.New()
-	disk.SetCapacity(0)
-	h := startCollector(t, disk, nil, device)
-	sendDuringOutage(t, h, server, 100, func() bool { return true })
-	if actual := h.stop(); !errors.Is(actual, syscall.ENOSPC) {
-		t.Fatalf("Run returned %v, expected ENOSPC", actual)
-	}
+// Each collector has only one repetition of the times, and both send their backlogs at once.
+func TestBacklogsOfDifferentRepetitionsBothSurvive(t *testing.T) {
+	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+		destination := newPausedDestination()
+		var disks []*memfs.Disk
+		for repetition := range 2 {
+			disk := memfs.New()
+			h := p.start(disk, destination, nil)
+			p.sendFrames(0, 200, 1000*repetition)
+			disks = append(disks, h.kill(disk))
+		}
+		destination.setPaused(false, nil)
+		for _, disk := range slices.Backward(disks) {
+			require.NoError(t, p.start(disk, destination, nil).stop())
+		}
+		actual := destination.getVersions(testStream)
+		for index := range 200 {
+			require.Equal(t, []float64{float64(index), float64(1000 + index)}, actual[testframes.GetTime(index)])
+		}
+	})
 }
 
-func TestCorruptSpoolFileIsSetAsideAndOthersAreSent(t *testing.T) {
-	server, device := listenTCP(t)
-	disk := memfs.New()
-	h := startCollector(t, disk, nil, device)
-	sendDuringOutage(t, h, server, 1000, func() bool { return h.queue.getUsage().memoryBytes == 0 })
-	require.NoError(t, h.stop())
-	require.NoError(t, disk.FlipBit("0000000000000000.spool", 400))
-
-	restarted := startCollector(t, disk, nil, device)
-	restarted.destination.requireFrames(t, testStream, 500, 1000, 1)
-	require.NoError(t, restarted.stop())
-	if restarted.queue.getUsage().corruptFileCount != 1 || !strings.Contains(restarted.log.String(), "checksum mismatch") || disk.UsedBytes() == 0 {
-		t.Fatalf("the corrupt file was not counted, logged and kept:\n%s", &restarted.log)
-	}
-}
-
-// Each write overwrites recent timestamps, so the final values also show the order of the writes.
-func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
-	config := buildConfig(1, "VA")
-	source := encodeSource(Device{Name: "site"}, c37118.TypeConfig2, c37118test.EncodeConfig(c37118.TypeConfig2, config))
-	for seed := range uint64(200) {
-		random, disk, destination := rand.New(rand.NewPCG(seed, 0)), memfs.New(), newFakeDestination()
-		spool, err := disk.Open()
-		require.NoError(t, err)
-		q, err := openQueue(spool, 1<<20, 1<<20)
-		require.NoError(t, err)
-		w := &frameWriter{destination: destination, logger: slog.New(slog.DiscardHandler), sources: newSourceCache()}
-		w.stations, w.channels = newTestRegistry(destination), newChannelRegistry(destination, nil, w.logger)
-		s := &sender{queue: q, submit: func(ctx context.Context, batches []batch, _ time.Time) (*submission, error) {
-			var uncompared []timedBatch
-			for _, next := range batches {
-				uncompared = append(uncompared, timedBatch{batch: next})
-			}
-			acks, err := w.writeBatches(ctx, uncompared)
-			return &submission{acks: acks}, err
-		}}
-		m := &mirror{queue: q}
-		destination.setPaused(true, nil)
-		injectError := func(operation memfs.Operation) error {
-			if operation.Method != "Remove" && random.IntN(20) == 0 {
-				return syscall.EIO
-			}
-			return nil
-		}
-		disk.InjectErrors(injectError)
-
-		// The sender and the spooler each take two steps, between which the others run.
-		var sending *entry
-		var spooling []*entry
-		expected := map[int64]float64{}
-		killStep := 100 + random.IntN(200)
-		for step := 0; step < 300 || len(q.entries) > 0; step++ {
-			if step == killStep {
-				for m.update(time.Time{}) != nil { // Retries after an injected failure.
-				}
-				disk = disk.Clone()
-				spool, err = disk.Open()
-				require.NoError(t, err)
-				q, err = openQueue(spool, 1<<20, 1<<20)
-				require.NoError(t, err)
-				disk.InjectErrors(injectError)
-				s.queue, m, sending, spooling = q, &mirror{queue: q}, nil, nil
-			}
-			switch random.IntN(7) {
-			case 0:
-				if step < 300 {
-					next, frameTime := batch{source: source}, int64(step/10+random.IntN(3))
-					next.appendFrame(frameTime, c37118.Frame{Body: c37118test.Pack([]uint16{0, uint16(step), 0, 0, 0})})
-					q.add([]batch{next}, time.Time{})
-					expected[frameTime] = float64(step)
-				}
-			case 1, 2:
-				if sending == nil {
-					sending = q.peekUnsent()
-					continue
-				}
-				if writes, err := s.submitEntry(context.Background(), sending); err == nil {
-					q.markSubmitted(sending, writes)
-				}
-				sending = nil
-			case 3:
-				if spooling == nil {
-					spooling, _ = q.beginSpooling(time.Now())
-					continue
-				}
-				file, _ := q.writeFile(spooling, 1<<20)
-				q.finishSpooling(spooling, file)
-				spooling = nil
-			case 4:
-				destination.setPaused(true, []error{nil, nil, errors.New("write failed")}[random.IntN(3)])
-			case 5:
-				_ = q.removeAcknowledged() // The injected failures rewind the queue.
-			case 6:
-				_ = m.update(time.Time{}) // The next update repeats what an injected failure stopped.
-			}
-		}
-		require.NoError(t, m.close())
-		actual := destination.getPoints(testStream)
-		for frameTime, value := range expected {
-			if actual[frameTime] != value {
-				t.Fatalf("seed=%d: time %d has the value of step %v, expected %v", seed, frameTime, actual[frameTime], value)
-			}
-		}
-		if usage := q.getUsage(); usage.memoryBytes != 0 || usage.spoolBytes != 0 || disk.UsedBytes() != 0 {
-			t.Fatalf("seed=%d: an empty queue has usage %+v and %d bytes on disk", seed, usage, disk.UsedBytes())
-		}
-	}
+func TestDeviceThatAnswersOnceIsConfirmedByOneReconnection(t *testing.T) {
+	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+		p.answersOnce = true
+		h := p.start(memfs.New(), newFakeDestination(), nil)
+		p.sendFrames(0, 1000, 0)
+		require.NoError(t, h.stop())
+		require.Equal(t, 1, h.getCount(source.ConnectionFailures))
+		h.destination.requireFrames(t, testStream, 0, 100, 1)
+		h.destination.requireFrames(t, testStream, 150, 1000, 1)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
-	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -14,27 +13,28 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/collector/source"
+	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
+	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
-const changeBit = 1 << 10
-
 func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 	server, device := listenTCP(t)
-	h, config := startCollector(t, memfs.New(), nil, device), buildConfig(1, "VA")
+	h, config := startCollector(t, memfs.New(), nil, device), testframes.BuildConfig(1, "VA")
 	server.startStreaming(config)
-	damaged := encodeDataFrames(testIDCode, config, 0, 10, 11)
+	damaged := testframes.EncodeData(testframes.IDCode, config, 0, 10, 11)
 	damaged[2] ^= 0x40 // FRAMESIZE now exceeds all the data that follows.
-	stream := slices.Concat(encodeDataFrames(testIDCode, config, 0, 0, 10), damaged, encodeDataFrames(99, config, 0, 10, 12),
-		encodeDataFrames(testIDCode, config, 0, 11, 20), encodeDataFrames(testIDCode, config, 0, 19, 30))
-	stream = slices.Insert(stream, 11*len(damaged), encodeDataFrames(testIDCode, config, 0, 9, 10)...)
+	stream := slices.Concat(testframes.EncodeData(testframes.IDCode, config, 0, 0, 10), damaged, testframes.EncodeData(99, config, 0, 10, 12),
+		testframes.EncodeData(testframes.IDCode, config, 0, 11, 20), testframes.EncodeData(testframes.IDCode, config, 0, 19, 30))
+	stream = slices.Insert(stream, 11*len(damaged), testframes.EncodeData(testframes.IDCode, config, 0, 9, 10)...)
 	for piece := range slices.Chunk(stream, 7) {
 		server.send(piece)
 	}
 	h.destination.requireFrames(t, testStream, 11, 30, 1)
 	h.destination.requireFrames(t, testStream, 0, 10, 1)
-	waitUntil(t, "the gap is counted", func() bool { return h.getCount(missingFrames) > 0 })
+	waitUntil(t, "the gap is counted", func() bool { return h.getCount(source.MissingFrames) > 0 })
 
 	registry := prometheus.NewPedanticRegistry()
 	require.NoError(t, registry.Register(h.Collector))
@@ -56,17 +56,17 @@ func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 
 func TestFramesAfterConfigChangeUseNewConfig(t *testing.T) {
 	server, device := listenTCP(t)
-	h, first, rescaled, extended := startCollector(t, memfs.New(), nil, device), buildConfig(1, "VA"), buildConfig(2, "VA"), buildConfig(3, "VA", "VB")
+	h, first, rescaled, extended := startCollector(t, memfs.New(), nil, device), testframes.BuildConfig(1, "VA"), testframes.BuildConfig(2, "VA"), testframes.BuildConfig(3, "VA", "VB")
 	server.startStreaming(first)
 	answerRequest := func(config *c37118.Config, frames ...[]byte) {
 		server.send(frames...)
 		server.waitForCommand(c37118.CommandSendConfig2)
-		server.send(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config))
+		server.send(testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config))
 	}
 	// The change is announced, takes effect when the bit clears, and later only the size shows another.
-	answerRequest(first, encodeDataFrames(testIDCode, first, 0, 0, 10), encodeDataFrames(testIDCode, first, changeBit, 10, 20))
-	answerRequest(rescaled, encodeDataFrames(testIDCode, rescaled, 0, 20, 30))
-	answerRequest(extended, encodeDataFrames(testIDCode, extended, 0, 30, 40))
+	answerRequest(first, testframes.EncodeData(testframes.IDCode, first, 0, 0, 10), testframes.EncodeData(testframes.IDCode, first, testframes.ChangeBit, 10, 20))
+	answerRequest(rescaled, testframes.EncodeData(testframes.IDCode, rescaled, 0, 20, 30))
+	answerRequest(extended, testframes.EncodeData(testframes.IDCode, extended, 0, 30, 40))
 	h.destination.requireFrames(t, testStream, 0, 20, 1)
 	h.destination.requireFrames(t, testStream, 20, 30, 2)
 	h.destination.requireFrames(t, testStream, 30, 40, 3)
@@ -79,9 +79,9 @@ func TestClosedAndSilentConnectionsAreReplaced(t *testing.T) {
 	server, device := listenTCP(t)
 	h := startCollector(t, memfs.New(), func(options *Options) { options.SilenceTimeout = time.Second }, device)
 	for session := range 3 {
-		config := buildConfig(float64(session+1), "VA")
+		config := testframes.BuildConfig(float64(session+1), "VA")
 		server.startStreaming(config)
-		if server.send(encodeDataFrames(testIDCode, config, 0, 10*session, 10*session+10)); session == 0 {
+		if server.send(testframes.EncodeData(testframes.IDCode, config, 0, 10*session, 10*session+10)); session == 0 {
 			server.conn.Close()
 		}
 		h.destination.requireFrames(t, testStream, 10*session, 10*session+10, float64(session+1))
@@ -91,14 +91,14 @@ func TestClosedAndSilentConnectionsAreReplaced(t *testing.T) {
 func TestFramesThatPrecedeTheConfigurationAreStored(t *testing.T) {
 	server, device := listenTCP(t)
 	device.ConfigFrame = 3
-	config := buildConfig(1e-5, "VA", "A channel name that CFG-2 would truncate")
+	config := testframes.BuildConfig(1e-5, "VA", "A channel name that CFG-2 would truncate")
 	h := startCollector(t, memfs.New(), nil, device)
 	server.accept()
-	server.send(encodeDataFrames(testIDCode, config, 0, 0, 10))
+	server.send(testframes.EncodeData(testframes.IDCode, config, 0, 0, 10))
 	server.waitForCommand(c37118.CommandSendConfig3)
-	server.send(encodeConfigFrames(c37118.TypeConfig3, testIDCode, config))
+	server.send(testframes.EncodeConfig(c37118.TypeConfig3, testframes.IDCode, config))
 	server.waitForCommand(c37118.CommandStart)
-	server.send(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config), encodeDataFrames(testIDCode, config, 0, 10, 20))
+	server.send(testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 10, 20))
 	h.destination.requireFrames(t, testStream, 0, 20, 1)
 	if actual := len(h.destination.getPoints("site/PMU/A channel name that CFG-2 would truncate.angle")); actual != 20 {
 		t.Errorf("the channel with the long name has %d points, expected 20", actual)
@@ -118,9 +118,11 @@ func TestUDPCommandsAreRepeatedUntilAnswered(t *testing.T) {
 				size, peer, err = conn.ReadFrom(buffer)
 				return size, err
 			}
-			config := buildConfig(1, "VA")
-			h := startCollector(t, memfs.New(), nil, Device{Name: "site", IDCode: testIDCode, Address: "udp://" + conn.LocalAddr().String(), Listen: listen})
-			replies := [][]byte{encodeConfigFrames(c37118.TypeConfig2, testIDCode, config), encodeDataFrames(testIDCode, config, 0, 0, 10)}
+			config := testframes.BuildConfig(1, "VA")
+			h := startCollector(t, memfs.New(), nil, c37118source.Device{
+				Name: "site", IDCode: testframes.IDCode, Address: "udp://" + conn.LocalAddr().String(), Listen: listen, TrustFirstConfig: true,
+			})
+			replies := [][]byte{testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 0, 10)}
 			for index, command := range []c37118.Command{c37118.CommandSendConfig2, c37118.CommandStart} {
 				waitForCommand(t, command, read) // This one is lost.
 				waitForCommand(t, command, read)
@@ -135,9 +137,9 @@ func TestUDPCommandsAreRepeatedUntilAnswered(t *testing.T) {
 
 func TestResponsiveDeviceIsNeverStopped(t *testing.T) {
 	server, device := listenTCP(t)
-	h, config := startCollector(t, memfs.New(), nil, device), buildConfig(1, "VA")
+	h, config := startCollector(t, memfs.New(), nil, device), testframes.BuildConfig(1, "VA")
 	server.accept()
-	server.send(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config), encodeDataFrames(testIDCode, config, 0, 0, 10))
+	server.send(testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 0, 10))
 	h.destination.requireFrames(t, testStream, 0, 10, 1)
 	var received bytes.Buffer
 	waitForCommand(t, c37118.CommandStart, io.TeeReader(server.conn, &received).Read)
@@ -152,30 +154,50 @@ func TestResponsiveDeviceIsNeverStopped(t *testing.T) {
 	require.NotContains(t, actual, c37118.CommandStop)
 }
 
-func TestDeviceThatIgnoresRequestsIsStoppedOnlyForOneRequest(t *testing.T) {
-	r := newReceiver(Device{Name: "site", IDCode: testIDCode}, slog.New(slog.DiscardHandler), &deviceCounters{})
-	var actual []c37118.Command
-	for second := range int64(5) {
-		actual = append(actual, r.selectCommands(time.Unix(second, 0))...)
+func TestSessionWithUnconfirmedFramesResetsTheBackoff(t *testing.T) {
+	t.Parallel()
+	const sessionCount = 20
+	server, device := listenTCP(t)
+	startCollector(t, memfs.New(), func(options *Options) { options.ConfirmationTimeout = testDeadline }, device)
+	config, start := testframes.BuildConfig(1, "VA"), time.Now()
+	for index := range sessionCount {
+		server.startStreaming(config)
+		server.send(testframes.EncodeData(testframes.IDCode, config, 0, index, index+1))
+		require.NoError(t, server.conn.(*net.TCPConn).CloseWrite())
 	}
-	const request = c37118.CommandSendConfig2
-	require.Equal(t, []c37118.Command{request, request, c37118.CommandStop, request, c37118.CommandStart, request, request}, actual)
+	// The delays total at most 1 s with the reset, and at least 14 s without it.
+	require.Less(t, time.Since(start), 14*time.Second)
 }
 
-func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {
-	const listen = "127.0.0.1:0"
-	h := startCollector(t, memfs.New(), nil, Device{Name: "one", IDCode: 1, Listen: listen}, Device{Name: "two", IDCode: 2, Listen: listen})
-	conn, err := net.Dial("udp", h.listeners[listen].conn.LocalAddr().String())
+func TestFramesThatWaitForAConfigurationSurviveARestart(t *testing.T) {
+	server, device := listenTCP(t)
+	disk, config := memfs.New(), testframes.BuildConfig(1, "VA")
+	h := startCollector(t, disk, nil, device)
+	server.startStreaming(config)
+	server.send(testframes.EncodeData(testframes.IDCode, config, 0, 0, 10), testframes.EncodeData(testframes.IDCode, config, testframes.ChangeBit, 10, 20))
+	server.waitForCommand(c37118.CommandSendConfig2)
+	require.NoError(t, h.stop())
+
+	restarted := startCollector(t, disk, nil, device)
+	server.startStreaming(config)
+	server.send(testframes.EncodeData(testframes.IDCode, config, testframes.ChangeBit, 30, 40))
+	restarted.destination.requireFrames(t, testStream, 10, 20, 1)
+	restarted.destination.requireFrames(t, testStream, 30, 40, 1)
+	require.NoError(t, restarted.stop())
+	directory, err := disk.Open()
 	require.NoError(t, err)
-	defer conn.Close()
-	for index, name := range []string{"one", "two"} {
-		idCode, config := uint16(index+1), buildConfig(float64(index+1), "VA")
-		for _, datagram := range [][]byte{
-			encodeDataFrames(idCode, config, 0, 0, 5), encodeConfigFrames(c37118.TypeConfig2, idCode, config), encodeDataFrames(idCode, config, 0, 5, 10),
-		} {
-			_, err := conn.Write(datagram)
-			require.NoError(t, err)
-		}
-		h.destination.requireFrames(t, name+"/PMU/VA.magnitude", 0, 10, float64(idCode))
-	}
+	names, err := directory.List()
+	require.NoError(t, err)
+	require.NotContains(t, strings.Join(names, " "), ".held")
+}
+
+func TestBatchIntervalAboveTheSilenceTimeoutLosesNoFrame(t *testing.T) {
+	server, device := listenTCP(t)
+	h := startCollector(t, memfs.New(), func(options *Options) {
+		options.BatchInterval, options.SilenceTimeout = 4*time.Second, time.Second
+	}, device)
+	config := testframes.BuildConfig(1, "VA")
+	server.startStreaming(config)
+	server.send(testframes.EncodeData(testframes.IDCode, config, 0, 0, 10))
+	h.destination.requireFrames(t, testStream, 0, 10, 1)
 }

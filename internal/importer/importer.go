@@ -24,7 +24,9 @@ type Source interface {
 // Batch holds the points of consecutive rows. A row is also a sample of a record, or a frame of a capture.
 type Batch struct {
 	// Runs has at most one element for each stream. A run can be empty.
-	Runs     []Run
+	Runs []Run
+	// RunID is nonzero if the rows are frames as a device sent them, which replace no stored point. All Runs then have the same times.
+	RunID    series.RunID
 	RowCount int64
 	// InvalidCount counts the malformed cells and rows that were skipped.
 	InvalidCount int64
@@ -50,8 +52,6 @@ type Run struct {
 	HasCalibration bool
 	// HasUnknownOrigin is set if the file does not show whether the values are those of a device, or were converted from them.
 	HasUnknownOrigin bool
-	// IsRecorded is set if the points are frames as a device sent them, which correct no stored point.
-	IsRecorded bool
 	// Skew is the delay of a COMTRADE channel, which the times include.
 	Skew time.Duration
 	// TimeResolution, if not 0, is the unit to which an export rounded the times.
@@ -99,6 +99,8 @@ type Import struct {
 	points         PointIndex
 	sharedIndex    *PointIndex
 	streamWarnings []string // Set by Store.
+	// runID is that of the last batch.
+	runID series.RunID
 }
 
 // New returns the import of source. If sharedIndex is not nil, it also records the points, to count those that
@@ -113,6 +115,7 @@ func (i *Import) Read() ([]Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	i.runID = batch.RunID
 	i.counts.Rows += batch.RowCount
 	i.counts.Invalid += batch.InvalidCount
 	for _, run := range batch.Runs {
@@ -136,7 +139,10 @@ func (i *Import) Summarize() Summary {
 	summary.Warnings = append(summary.Warnings, i.streamWarnings...)
 	summary.Points, summary.Streams = summary.Values-replaced.Count, len(i.points.logs)
 	summary.First, summary.Last = i.points.findTimeRange()
-	if replaced.Count > 0 {
+	if replaced.Count > 0 && !i.runID.IsZero() {
+		summary.AddWarning("%d frames repeat earlier times, the earliest at %s; where they differ, all versions are kept, and queries return the first",
+			rowCount, textformat.AppendTime(nil, replaced.Earliest))
+	} else if replaced.Count > 0 {
 		summary.AddWarning("at least %d rows repeat earlier times and replaced %d values, the earliest at %s",
 			rowCount, replaced.Count, textformat.AppendTime(nil, replaced.Earliest))
 	}

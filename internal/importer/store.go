@@ -23,7 +23,7 @@ func (i *Import) Store(ctx context.Context, writer *client.Writer, destination D
 			if err != nil {
 				return nil, err
 			}
-			ack, err := writer.Write(ctx, runs...)
+			ack, err := writeRuns(ctx, writer, i.runID, runs)
 			if err != nil {
 				return nil, err
 			}
@@ -41,4 +41,24 @@ func (i *Import) Store(ctx context.Context, writer *client.Writer, destination D
 			return nil, readError
 		}
 	}
+}
+
+// writeRuns writes the Runs of a Batch that has runID.
+func writeRuns(ctx context.Context, writer *client.Writer, runID series.RunID, runs []client.Run) (*client.Ack, error) {
+	if runID.IsZero() {
+		return writer.Write(ctx, runs...)
+	}
+	times := runs[0].Points.Times
+	streams, values := make([]series.Stream, len(runs)), make([]float64, len(times)*len(runs))
+	for column, run := range runs {
+		streams[column] = run.Stream
+		for row, value := range run.Points.Values {
+			values[row*len(runs)+column] = value
+		}
+	}
+	set, err := writer.NewStreamSet(streams)
+	if err != nil {
+		return nil, err
+	}
+	return set.WriteRun(ctx, runID, times, values)
 }

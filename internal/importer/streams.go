@@ -84,9 +84,6 @@ func (t *streamTable) resolveRuns(ctx context.Context, runs []Run) ([]client.Run
 	if err := t.addStreams(ctx, newRuns); err != nil {
 		return nil, err
 	}
-	if err := t.checkRecordedRuns(ctx, runs); err != nil {
-		return nil, err
-	}
 	exceedsRadians := func(value float64) bool { return math.Abs(value) > maxRadians }
 	for _, run := range runs {
 		if err := t.checkRoundedTimes(ctx, run); err != nil {

@@ -308,6 +308,50 @@ func (*QueryRequest_Describe_) isQueryRequest_Kind() {}
 
 func (*QueryRequest_Changes_) isQueryRequest_Kind() {}
 
+type DescribeDeclarationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Targets       []*QueryRequest_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"` // At most 128.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeDeclarationsRequest) Reset() {
+	*x = DescribeDeclarationsRequest{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeDeclarationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeDeclarationsRequest) ProtoMessage() {}
+
+func (x *DescribeDeclarationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeDeclarationsRequest.ProtoReflect.Descriptor instead.
+func (*DescribeDeclarationsRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DescribeDeclarationsRequest) GetTargets() []*QueryRequest_Target {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
 type QueryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pages         []*Page                `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // One for each target.
@@ -317,7 +361,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[1]
+	mi := &file_phasordb_v1_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +373,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[1]
+	mi := &file_phasordb_v1_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +386,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{1}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *QueryResponse) GetPages() []*Page {
@@ -375,7 +419,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[2]
+	mi := &file_phasordb_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +431,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[2]
+	mi := &file_phasordb_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +444,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Page) GetRemainder() *Interval {
@@ -492,7 +536,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[3]
+	mi := &file_phasordb_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +548,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[3]
+	mi := &file_phasordb_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +561,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Conflict) GetInterval() *Interval {
@@ -554,7 +598,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	mi := &file_phasordb_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +610,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	mi := &file_phasordb_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +623,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Warning) GetCode() string {
@@ -623,7 +667,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[5]
+	mi := &file_phasordb_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +679,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[5]
+	mi := &file_phasordb_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +692,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetCount() uint32 {
@@ -695,7 +739,7 @@ type WindowColumns struct {
 
 func (x *WindowColumns) Reset() {
 	*x = WindowColumns{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[6]
+	mi := &file_phasordb_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +751,7 @@ func (x *WindowColumns) String() string {
 func (*WindowColumns) ProtoMessage() {}
 
 func (x *WindowColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[6]
+	mi := &file_phasordb_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +764,7 @@ func (x *WindowColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowColumns.ProtoReflect.Descriptor instead.
 func (*WindowColumns) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WindowColumns) GetStart() []int64 {
@@ -791,7 +835,7 @@ type Excursion struct {
 
 func (x *Excursion) Reset() {
 	*x = Excursion{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[7]
+	mi := &file_phasordb_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +847,7 @@ func (x *Excursion) String() string {
 func (*Excursion) ProtoMessage() {}
 
 func (x *Excursion) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[7]
+	mi := &file_phasordb_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +860,7 @@ func (x *Excursion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excursion.ProtoReflect.Descriptor instead.
 func (*Excursion) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Excursion) GetFirst() int64 {
@@ -860,7 +904,7 @@ type CompletenessReport struct {
 
 func (x *CompletenessReport) Reset() {
 	*x = CompletenessReport{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[8]
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +916,7 @@ func (x *CompletenessReport) String() string {
 func (*CompletenessReport) ProtoMessage() {}
 
 func (x *CompletenessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[8]
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +929,7 @@ func (x *CompletenessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletenessReport.ProtoReflect.Descriptor instead.
 func (*CompletenessReport) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompletenessReport) GetExpected() uint64 {
@@ -946,7 +990,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1002,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1015,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListStreamsRequest) GetRanges() []uint32 {
@@ -1063,7 +1107,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1119,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1132,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -1130,7 +1174,7 @@ type TagComparison struct {
 
 func (x *TagComparison) Reset() {
 	*x = TagComparison{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1186,7 @@ func (x *TagComparison) String() string {
 func (*TagComparison) ProtoMessage() {}
 
 func (x *TagComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1199,7 @@ func (x *TagComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagComparison.ProtoReflect.Descriptor instead.
 func (*TagComparison) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TagComparison) GetKey() string {
@@ -1189,7 +1233,7 @@ type MeasureSnapshotRequest struct {
 
 func (x *MeasureSnapshotRequest) Reset() {
 	*x = MeasureSnapshotRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1245,7 @@ func (x *MeasureSnapshotRequest) String() string {
 func (*MeasureSnapshotRequest) ProtoMessage() {}
 
 func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1258,7 @@ func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*MeasureSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MeasureSnapshotRequest) GetSnapshot() uint64 {
@@ -1241,7 +1285,7 @@ type QueryRequest_Target struct {
 
 func (x *QueryRequest_Target) Reset() {
 	*x = QueryRequest_Target{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1297,7 @@ func (x *QueryRequest_Target) String() string {
 func (*QueryRequest_Target) ProtoMessage() {}
 
 func (x *QueryRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1339,7 @@ type QueryRequest_Raw struct {
 
 func (x *QueryRequest_Raw) Reset() {
 	*x = QueryRequest_Raw{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1351,7 @@ func (x *QueryRequest_Raw) String() string {
 func (*QueryRequest_Raw) ProtoMessage() {}
 
 func (x *QueryRequest_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1394,7 @@ type QueryRequest_Windows struct {
 
 func (x *QueryRequest_Windows) Reset() {
 	*x = QueryRequest_Windows{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1406,7 @@ func (x *QueryRequest_Windows) String() string {
 func (*QueryRequest_Windows) ProtoMessage() {}
 
 func (x *QueryRequest_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1449,7 @@ type QueryRequest_Nearest struct {
 
 func (x *QueryRequest_Nearest) Reset() {
 	*x = QueryRequest_Nearest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1461,7 @@ func (x *QueryRequest_Nearest) String() string {
 func (*QueryRequest_Nearest) ProtoMessage() {}
 
 func (x *QueryRequest_Nearest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1515,7 @@ type QueryRequest_Excursions struct {
 
 func (x *QueryRequest_Excursions) Reset() {
 	*x = QueryRequest_Excursions{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1527,7 @@ func (x *QueryRequest_Excursions) String() string {
 func (*QueryRequest_Excursions) ProtoMessage() {}
 
 func (x *QueryRequest_Excursions) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1581,7 @@ type QueryRequest_Completeness struct {
 
 func (x *QueryRequest_Completeness) Reset() {
 	*x = QueryRequest_Completeness{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1593,7 @@ func (x *QueryRequest_Completeness) String() string {
 func (*QueryRequest_Completeness) ProtoMessage() {}
 
 func (x *QueryRequest_Completeness) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1632,7 @@ type QueryRequest_Describe struct {
 
 func (x *QueryRequest_Describe) Reset() {
 	*x = QueryRequest_Describe{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1644,7 @@ func (x *QueryRequest_Describe) String() string {
 func (*QueryRequest_Describe) ProtoMessage() {}
 
 func (x *QueryRequest_Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1677,7 @@ type QueryRequest_Changes struct {
 
 func (x *QueryRequest_Changes) Reset() {
 	*x = QueryRequest_Changes{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[20]
+	mi := &file_phasordb_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1689,7 @@ func (x *QueryRequest_Changes) String() string {
 func (*QueryRequest_Changes) ProtoMessage() {}
 
 func (x *QueryRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[20]
+	mi := &file_phasordb_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1722,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[21]
+	mi := &file_phasordb_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1734,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[21]
+	mi := &file_phasordb_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1747,7 @@ func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletenessReport_Gap.ProtoReflect.Descriptor instead.
 func (*CompletenessReport_Gap) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8, 0}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *CompletenessReport_Gap) GetInterval() *Interval {
@@ -1773,7 +1817,9 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x15SUBJECT_HAS_CONFLICTS\x10\x02\x1a\x1f\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05sinceB\x06\n" +
-	"\x04kind\"8\n" +
+	"\x04kind\"Y\n" +
+	"\x1bDescribeDeclarationsRequest\x12:\n" +
+	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\"8\n" +
 	"\rQueryResponse\x12'\n" +
 	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\"\xac\x04\n" +
 	"\x04Page\x123\n" +
@@ -1861,9 +1907,10 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\tR\x05value\"R\n" +
 	"\x16MeasureSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06rangesJ\x04\b\x03\x10\x042\xcb\x02\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06rangesJ\x04\b\x03\x10\x042\xa9\x03\n" +
 	"\fQueryService\x12>\n" +
-	"\x05Query\x12\x19.phasordb.v1.QueryRequest\x1a\x1a.phasordb.v1.QueryResponse\x12P\n" +
+	"\x05Query\x12\x19.phasordb.v1.QueryRequest\x1a\x1a.phasordb.v1.QueryResponse\x12\\\n" +
+	"\x14DescribeDeclarations\x12(.phasordb.v1.DescribeDeclarationsRequest\x1a\x1a.phasordb.v1.QueryResponse\x12P\n" +
 	"\vListStreams\x12\x1f.phasordb.v1.ListStreamsRequest\x1a .phasordb.v1.ListStreamsResponse\x12Q\n" +
 	"\x0fMeasureSnapshot\x12#.phasordb.v1.MeasureSnapshotRequest\x1a\x19.phasordb.v1.SnapshotCost\x12V\n" +
 	"\rListDeletions\x12!.phasordb.v1.ListDeletionsRequest\x1a\".phasordb.v1.ListDeletionsResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
@@ -1881,81 +1928,85 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(QueryRequest_Describe_Subject)(0),  // 1: phasordb.v1.QueryRequest.Describe.Subject
 	(*QueryRequest)(nil),                // 2: phasordb.v1.QueryRequest
-	(*QueryResponse)(nil),               // 3: phasordb.v1.QueryResponse
-	(*Page)(nil),                        // 4: phasordb.v1.Page
-	(*Conflict)(nil),                    // 5: phasordb.v1.Conflict
-	(*Warning)(nil),                     // 6: phasordb.v1.Warning
-	(*Chunk)(nil),                       // 7: phasordb.v1.Chunk
-	(*WindowColumns)(nil),               // 8: phasordb.v1.WindowColumns
-	(*Excursion)(nil),                   // 9: phasordb.v1.Excursion
-	(*CompletenessReport)(nil),          // 10: phasordb.v1.CompletenessReport
-	(*ListStreamsRequest)(nil),          // 11: phasordb.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),         // 12: phasordb.v1.ListStreamsResponse
-	(*TagComparison)(nil),               // 13: phasordb.v1.TagComparison
-	(*MeasureSnapshotRequest)(nil),      // 14: phasordb.v1.MeasureSnapshotRequest
-	(*QueryRequest_Target)(nil),         // 15: phasordb.v1.QueryRequest.Target
-	(*QueryRequest_Raw)(nil),            // 16: phasordb.v1.QueryRequest.Raw
-	(*QueryRequest_Windows)(nil),        // 17: phasordb.v1.QueryRequest.Windows
-	(*QueryRequest_Nearest)(nil),        // 18: phasordb.v1.QueryRequest.Nearest
-	(*QueryRequest_Excursions)(nil),     // 19: phasordb.v1.QueryRequest.Excursions
-	(*QueryRequest_Completeness)(nil),   // 20: phasordb.v1.QueryRequest.Completeness
-	(*QueryRequest_Describe)(nil),       // 21: phasordb.v1.QueryRequest.Describe
-	(*QueryRequest_Changes)(nil),        // 22: phasordb.v1.QueryRequest.Changes
-	(*CompletenessReport_Gap)(nil),      // 23: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 24: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 25: phasordb.v1.Interval
-	(*Stream)(nil),                      // 26: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 27: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 28: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 29: phasordb.v1.ListDeletionsResponse
+	(*DescribeDeclarationsRequest)(nil), // 3: phasordb.v1.DescribeDeclarationsRequest
+	(*QueryResponse)(nil),               // 4: phasordb.v1.QueryResponse
+	(*Page)(nil),                        // 5: phasordb.v1.Page
+	(*Conflict)(nil),                    // 6: phasordb.v1.Conflict
+	(*Warning)(nil),                     // 7: phasordb.v1.Warning
+	(*Chunk)(nil),                       // 8: phasordb.v1.Chunk
+	(*WindowColumns)(nil),               // 9: phasordb.v1.WindowColumns
+	(*Excursion)(nil),                   // 10: phasordb.v1.Excursion
+	(*CompletenessReport)(nil),          // 11: phasordb.v1.CompletenessReport
+	(*ListStreamsRequest)(nil),          // 12: phasordb.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),         // 13: phasordb.v1.ListStreamsResponse
+	(*TagComparison)(nil),               // 14: phasordb.v1.TagComparison
+	(*MeasureSnapshotRequest)(nil),      // 15: phasordb.v1.MeasureSnapshotRequest
+	(*QueryRequest_Target)(nil),         // 16: phasordb.v1.QueryRequest.Target
+	(*QueryRequest_Raw)(nil),            // 17: phasordb.v1.QueryRequest.Raw
+	(*QueryRequest_Windows)(nil),        // 18: phasordb.v1.QueryRequest.Windows
+	(*QueryRequest_Nearest)(nil),        // 19: phasordb.v1.QueryRequest.Nearest
+	(*QueryRequest_Excursions)(nil),     // 20: phasordb.v1.QueryRequest.Excursions
+	(*QueryRequest_Completeness)(nil),   // 21: phasordb.v1.QueryRequest.Completeness
+	(*QueryRequest_Describe)(nil),       // 22: phasordb.v1.QueryRequest.Describe
+	(*QueryRequest_Changes)(nil),        // 23: phasordb.v1.QueryRequest.Changes
+	(*CompletenessReport_Gap)(nil),      // 24: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 25: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 26: phasordb.v1.Interval
+	(*Stream)(nil),                      // 27: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 28: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 29: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 30: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
-	15, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	16, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
-	17, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
-	18, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
-	19, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
-	20, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
-	21, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
-	22, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
-	4,  // 8: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	25, // 9: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
-	7,  // 10: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
-	8,  // 11: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
-	9,  // 12: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
-	10, // 13: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	26, // 14: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
-	6,  // 15: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
-	5,  // 16: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
-	25, // 17: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
-	25, // 18: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
-	23, // 19: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	24, // 20: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	26, // 21: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	13, // 22: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
-	26, // 23: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	25, // 24: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	0,  // 25: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	1,  // 26: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
-	25, // 27: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	2,  // 28: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	11, // 29: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	14, // 30: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	27, // 31: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	3,  // 32: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	12, // 33: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	28, // 34: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	29, // 35: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	17, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
+	18, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
+	19, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
+	20, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
+	21, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
+	22, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
+	23, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
+	16, // 8: phasordb.v1.DescribeDeclarationsRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	5,  // 9: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
+	26, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	8,  // 11: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
+	9,  // 12: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
+	10, // 13: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
+	11, // 14: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
+	27, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	7,  // 16: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
+	6,  // 17: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
+	26, // 18: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	26, // 19: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
+	24, // 20: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	25, // 21: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	27, // 22: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	14, // 23: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
+	27, // 24: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	26, // 25: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	0,  // 26: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	1,  // 27: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
+	26, // 28: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	2,  // 29: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	3,  // 30: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
+	12, // 31: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	15, // 32: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	28, // 33: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	4,  // 34: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	4,  // 35: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
+	13, // 36: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	29, // 37: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	30, // 38: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	34, // [34:39] is the sub-list for method output_type
+	29, // [29:34] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -1975,14 +2026,14 @@ func file_phasordb_v1_query_proto_init() {
 		(*QueryRequest_Describe_)(nil),
 		(*QueryRequest_Changes_)(nil),
 	}
-	file_phasordb_v1_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_phasordb_v1_query_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

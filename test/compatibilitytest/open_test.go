@@ -25,6 +25,8 @@ func TestClusterStartsOnReleasedDataAndCollectorDrainsReleasedSpool(t *testing.T
 		c.applyToRoles(c.Restart, localcluster.Roles...)
 		c.requireStoredData()
 
+		// A collector writes runs, which need format version 5.
+		c.requireCommandSucceeds("finalize", "--wait", "1m")
 		c.drainSpool(filepath.Join(c.Directory, spoolDirectoryName))
 		expected := maps.Clone(c.manifest.Stored)
 		maps.Copy(expected, c.manifest.Spooled)

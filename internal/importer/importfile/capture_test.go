@@ -39,8 +39,8 @@ func TestIrregularCapturesAreReadOrExplained(t *testing.T) {
 	}{
 		{config + frames, collector.CaptureOptions{}, `^pmu-7/PMU/frequency 0:50 20:51 40:52 .*\n$`},
 		{frames[5:] + config, collector.CaptureOptions{Prefix: "site/"}, `^PMU/frequency 20:51 40:52 .*\n17 bytes were discarded`},
-		{config + frames + frames, collector.CaptureOptions{}, "3 rows repeat earlier times and replaced 12 values"},
-		{config + frames + string(repeatedTime), collector.CaptureOptions{}, `^pmu-7/PMU/frequency 0:50 20:51 .* pmu-7/overlap1/PMU/frequency 0:49 (?s:.*)pmu-7/overlap1/\*`},
+		{config + frames + frames, collector.CaptureOptions{}, "3 frames repeat earlier times"},
+		{config + frames + string(repeatedTime), collector.CaptureOptions{}, `^pmu-7/PMU/frequency 0:50 20:51 40:52 0:49 (?s:.*)all versions are kept`},
 		{frames, collector.CaptureOptions{}, "no usable CFG-2 or CFG-3 frame"},
 		{twoDevices, collector.CaptureOptions{}, "IDCODEs 7 and 8; import each with --id-code"},
 		{twoDevices, collector.CaptureOptions{IDCode: 8}, "^pmu-8/PMU/frequency 100:55 pmu-8"},
@@ -67,14 +67,5 @@ func TestRecordedPacketCapturesEqualTheirExtractedFrames(t *testing.T) {
 		require.NoError(t, err, test.frames)
 		require.Equal(t, test.frameCount, actual.Rows, test.frames)
 		require.Equal(t, expected, actual, test.frames)
-	}
-}
-
-func TestRunsOfACaptureAreRecorded(t *testing.T) {
-	result, err := importFiles(t, Options{}, "capture.bin", string(encodeConfig(1))+string(encodeFrames(1, 0, 3)))
-	require.NoError(t, err)
-	require.NotEmpty(t, result.runs)
-	for name, run := range result.runs {
-		require.True(t, run.IsRecorded, name)
 	}
 }

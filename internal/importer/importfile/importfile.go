@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/phasordb/phasordb/internal/collector"
+	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
 	"github.com/phasordb/phasordb/internal/formats/columnar"
 	"github.com/phasordb/phasordb/internal/formats/csvw"
 	"github.com/phasordb/phasordb/internal/importer"
@@ -139,7 +140,7 @@ func (f *File) openSource(ctx context.Context, path string, options Options) (im
 	if err != nil {
 		return nil, err
 	}
-	head, err := content.Peek(collector.CaptureHeadBytes)
+	head, err := content.Peek(c37118source.CaptureHeadBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
@@ -169,7 +170,7 @@ func (f *File) openSource(ctx context.Context, path string, options Options) (im
 			return nil, err
 		}
 		return comtradeimport.NewReader(content, data, recordOptions)
-	case collector.IsCapture(head):
+	case c37118source.IsCapture(head):
 		f.Format = Capture
 		return collector.NewCaptureReader(ctx, content.Reader, options.Catalog, options.Capture)
 	default:
@@ -253,7 +254,7 @@ func (f *File) openInput(path string, options Options) (content input, err error
 		progress := options.StartProgress(size)
 		source.progress, f.closers = progress, append(f.closers, progress)
 	}
-	content.Reader = bufio.NewReaderSize(source, collector.CaptureHeadBytes)
+	content.Reader = bufio.NewReaderSize(source, c37118source.CaptureHeadBytes)
 	return content, nil
 }
 

@@ -35,6 +35,9 @@ const (
 const (
 	// QueryServiceQueryProcedure is the fully-qualified name of the QueryService's Query RPC.
 	QueryServiceQueryProcedure = "/phasordb.v1.QueryService/Query"
+	// QueryServiceDescribeDeclarationsProcedure is the fully-qualified name of the QueryService's
+	// DescribeDeclarations RPC.
+	QueryServiceDescribeDeclarationsProcedure = "/phasordb.v1.QueryService/DescribeDeclarations"
 	// QueryServiceListStreamsProcedure is the fully-qualified name of the QueryService's ListStreams
 	// RPC.
 	QueryServiceListStreamsProcedure = "/phasordb.v1.QueryService/ListStreams"
@@ -51,6 +54,8 @@ type QueryServiceClient interface {
 	// Query returns one page of the result of each target. Calls are stateless:
 	// the next page is a new call, possibly to a new owner.
 	Query(context.Context, *pb.QueryRequest) (*pb.QueryResponse, error)
+	// DescribeDeclarations is Query for Describe, but needs only the scope write. A stream has only the tags of series.IsDeclaredTag.
+	DescribeDeclarations(context.Context, *pb.DescribeDeclarationsRequest) (*pb.QueryResponse, error)
 	ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error)
 	// MeasureSnapshot compares some ranges of a snapshot with their live trees.
 	MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error)
@@ -73,6 +78,12 @@ func NewQueryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+QueryServiceQueryProcedure,
 			connect.WithSchema(queryServiceMethods.ByName("Query")),
+			connect.WithClientOptions(opts...),
+		),
+		describeDeclarations: connect.NewClient[pb.DescribeDeclarationsRequest, pb.QueryResponse](
+			httpClient,
+			baseURL+QueryServiceDescribeDeclarationsProcedure,
+			connect.WithSchema(queryServiceMethods.ByName("DescribeDeclarations")),
 			connect.WithClientOptions(opts...),
 		),
 		listStreams: connect.NewClient[pb.ListStreamsRequest, pb.ListStreamsResponse](
@@ -98,15 +109,25 @@ func NewQueryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // queryServiceClient implements QueryServiceClient.
 type queryServiceClient struct {
-	query           *connect.Client[pb.QueryRequest, pb.QueryResponse]
-	listStreams     *connect.Client[pb.ListStreamsRequest, pb.ListStreamsResponse]
-	measureSnapshot *connect.Client[pb.MeasureSnapshotRequest, pb.SnapshotCost]
-	listDeletions   *connect.Client[pb.ListDeletionsRequest, pb.ListDeletionsResponse]
+	query                *connect.Client[pb.QueryRequest, pb.QueryResponse]
+	describeDeclarations *connect.Client[pb.DescribeDeclarationsRequest, pb.QueryResponse]
+	listStreams          *connect.Client[pb.ListStreamsRequest, pb.ListStreamsResponse]
+	measureSnapshot      *connect.Client[pb.MeasureSnapshotRequest, pb.SnapshotCost]
+	listDeletions        *connect.Client[pb.ListDeletionsRequest, pb.ListDeletionsResponse]
 }
 
 // Query calls phasordb.v1.QueryService.Query.
 func (c *queryServiceClient) Query(ctx context.Context, req *pb.QueryRequest) (*pb.QueryResponse, error) {
 	response, err := c.query.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DescribeDeclarations calls phasordb.v1.QueryService.DescribeDeclarations.
+func (c *queryServiceClient) DescribeDeclarations(ctx context.Context, req *pb.DescribeDeclarationsRequest) (*pb.QueryResponse, error) {
+	response, err := c.describeDeclarations.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -145,6 +166,8 @@ type QueryServiceHandler interface {
 	// Query returns one page of the result of each target. Calls are stateless:
 	// the next page is a new call, possibly to a new owner.
 	Query(context.Context, *pb.QueryRequest) (*pb.QueryResponse, error)
+	// DescribeDeclarations is Query for Describe, but needs only the scope write. A stream has only the tags of series.IsDeclaredTag.
+	DescribeDeclarations(context.Context, *pb.DescribeDeclarationsRequest) (*pb.QueryResponse, error)
 	ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error)
 	// MeasureSnapshot compares some ranges of a snapshot with their live trees.
 	MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error)
@@ -163,6 +186,12 @@ func NewQueryServiceHandler(svc QueryServiceHandler, opts ...connect.HandlerOpti
 		QueryServiceQueryProcedure,
 		svc.Query,
 		connect.WithSchema(queryServiceMethods.ByName("Query")),
+		connect.WithHandlerOptions(opts...),
+	)
+	queryServiceDescribeDeclarationsHandler := connect.NewUnaryHandlerSimple(
+		QueryServiceDescribeDeclarationsProcedure,
+		svc.DescribeDeclarations,
+		connect.WithSchema(queryServiceMethods.ByName("DescribeDeclarations")),
 		connect.WithHandlerOptions(opts...),
 	)
 	queryServiceListStreamsHandler := connect.NewUnaryHandlerSimple(
@@ -187,6 +216,8 @@ func NewQueryServiceHandler(svc QueryServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case QueryServiceQueryProcedure:
 			queryServiceQueryHandler.ServeHTTP(w, r)
+		case QueryServiceDescribeDeclarationsProcedure:
+			queryServiceDescribeDeclarationsHandler.ServeHTTP(w, r)
 		case QueryServiceListStreamsProcedure:
 			queryServiceListStreamsHandler.ServeHTTP(w, r)
 		case QueryServiceMeasureSnapshotProcedure:
@@ -204,6 +235,10 @@ type UnimplementedQueryServiceHandler struct{}
 
 func (UnimplementedQueryServiceHandler) Query(context.Context, *pb.QueryRequest) (*pb.QueryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.QueryService.Query is not implemented"))
+}
+
+func (UnimplementedQueryServiceHandler) DescribeDeclarations(context.Context, *pb.DescribeDeclarationsRequest) (*pb.QueryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.QueryService.DescribeDeclarations is not implemented"))
 }
 
 func (UnimplementedQueryServiceHandler) ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {

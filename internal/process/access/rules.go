@@ -63,6 +63,9 @@ var rules = addQueryRules(map[string]rule{
 	"DELETE /v1/streams": deleters,
 	transport.WritePath:  producers, // audit.WriteAuthorizer checks the scope of each mutation.
 
+	// A collector learns whether a stream that it has tried to create belongs to its device.
+	pbconnect.QueryServiceDescribeDeclarationsProcedure: writers,
+
 	transport.AggregatePath: producers, // The owners receive the caller's scopes.
 
 	// Everything else: the journal's stream and RPCs, node control, pprof, and any path added later.

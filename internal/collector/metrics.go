@@ -1,0 +1,32 @@
+package collector
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/phasordb/phasordb/internal/collector/source"
+)
+
+const metricPrefix = "phasordb_collect_"
+
+// Describe implements prometheus.Collector.
+func (c *Collector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
+	source.ExportCounters(metrics, metricPrefix, c.counters)
+	addMetric := func(name, help string, valueType prometheus.ValueType, value int64) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), valueType, float64(value))
+	}
+	var uncleanStopCount int64
+	if _, isUnclean := c.spool.GetUncleanStop(); isUnclean {
+		uncleanStopCount = 1
+	}
+	usage := c.spool.GetUsage()
+	addMetric("memory_bytes", "Recent or unacknowledged frames that are not yet in a synced spool file.", prometheus.GaugeValue, usage.MemoryBytes)
+	addMetric("spool_bytes", "Size of the synced spool files.", prometheus.GaugeValue, usage.SyncedBytes)
+	addMetric("corrupt_spool_files_total", "Spool files that failed their checksum.", prometheus.CounterValue, usage.CorruptFileCount)
+	addMetric("unclean_stops_total", "1 if the previous collector was killed or failed.", prometheus.CounterValue, uncleanStopCount)
+	addMetric("acknowledged_points_total", "Points that the cluster has made durable.", prometheus.CounterValue, c.sender.CountAcknowledgedPoints())
+}

@@ -1,0 +1,117 @@
+package c37118source
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/collector/testframes"
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+)
+
+// collectSessions runs a TCP device on a simulated clock. In script, | is a new connection, and 0 and 1 are frames with that change bit.
+// A and B are configurations of one size, which are sent only on request; a and b need none. A period is testConfirmationTimeout.
+// M is a minute, and T sets Device.TrustFirstConfig. At !, the collector must end the session, and at ? it must not.
+// The result has the configuration of each frame, or - if it is not stored.
+func collectSessions(t *testing.T, script string) (result string, commands []c37118.Command) {
+	r, now, isRequested := newTestReceiver("tcp"), time.Unix(testframes.FirstSecond, 0), false
+	var symbols []byte
+	advanceTime := func(duration time.Duration) {
+		now = now.Add(duration)
+		visitFrames(t, r.TakeOutput(now, false).Batches, func(frameTime int64, magnitudes map[string]float64) {
+			index := int((frameTime - testframes.GetTime(0)) * testframes.Rate / 1e9)
+			symbols[index-1] = "-AB"[int(magnitudes["VA"])/index]
+		})
+		selected := r.selectCommands(now)
+		commands, isRequested = append(commands, selected...), isRequested || slices.Contains(selected, c37118.CommandSendConfig2)
+	}
+	for _, symbol := range script {
+		switch symbol {
+		case '|':
+			r.startSession(now)
+		case 'T':
+			r.matcher.trustsFirstConfig = true
+		case 'M':
+			now = now.Add(changeFlagDuration)
+		case '!', '?':
+			require.Equal(t, symbol == '!', r.checkHeldFrames(now) != nil)
+		case '.':
+			for range 20 {
+				advanceTime(testConfirmationTimeout / 20)
+			}
+		case '0', '1':
+			symbols = append(symbols, '-')
+			r.receiveBytes(new(c37118.Splitter), testframes.EncodeData(testframes.IDCode, testframes.BuildConfig(1, "VA"), uint16(symbol-'0')*testframes.ChangeBit, len(symbols), len(symbols)+1), now)
+		default:
+			if index := strings.IndexRune("ABab", symbol); isRequested || index >= 2 {
+				r.receiveBytes(new(c37118.Splitter), testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, testframes.BuildConfig(float64(1+index%2), "VA")), now)
+				isRequested = false
+			}
+		}
+		advanceTime(time.Second / testframes.Rate)
+	}
+	return string(symbols), commands
+}
+
+func TestConfigurationBeforeTheFirstFrameIsConfirmed(t *testing.T) {
+	for _, test := range []struct{ description, script, expected string }{
+		{"no change", "|A0A0|A0A0", "AAAA"},
+		{"start, bit before the change", "|A0B00", "-BB"},
+		{"start, bit after the change or permanent", "|A1B11", "-BB"},
+		{"reconnection, bit before the change", "|A1A1|A0B0", "AABB"},
+		{"reconnection, bit after the change", "|A0A0|A1B1", "AABB"},
+		{"bit set only while disconnected", "|A0A0|A0B0", "AA-B"},
+		{"change without a bit before the confirmation", "|A00b0", "--B"},
+		{"no second answer", "|A00.0!", "---"},
+		{"no second answer, trusted", "T|A00.0?", "AAA"},
+		{"one answer for each connection", "|A00.!|A0.0?", "AAAA"},
+		{"one answer, and a break that can hide the bit", "|A00.!M|A0.0!|A0.?", "AAAAA"},
+		{"one answer, and a change before the first frame", "|A0.0b0", "--B"},
+		{"one answer, and a change before the reconnection", "|A00|B0.", "--B"},
+		{"one answer, and a change that the bit announces", "|A1.1|B0...|B0.", "--BB"},
+		{"late second answer after an edge", "|A1A1|A0.0B0", "AABBB"},
+		{"late second answer at a start with the bit", "|A1.1B1", "--B"},
+		{"permanent bit and a change after the start", "|A1.1.1b1", "---B"},
+		{"permanent bit and one answer for each connection", "|A1.1|A1.1", "AAAA"},
+	} {
+		t.Run(test.description, func(t *testing.T) {
+			actual, _ := collectSessions(t, test.script)
+			require.Equal(t, test.expected, actual)
+		})
+	}
+}
+
+func TestUnansweredConfirmationStopsNoDevice(t *testing.T) {
+	actual, commands := collectSessions(t, "|A0.0.0.0|A0.0.0.0")
+	require.Equal(t, "AAAAAAAA", actual)
+	require.NotContains(t, commands, c37118.CommandStop)
+}
+
+func TestDeviceThatStopsAtARequestIsStartedAgain(t *testing.T) {
+	const request, start = c37118.CommandSendConfig2, c37118.CommandStart
+	_, commands := collectSessions(t, "|A0A.0")
+	require.Equal(t, []c37118.Command{request, start, request, start}, slices.Compact(commands))
+	_, commands = collectSessions(t, "|A0A0.0")
+	require.Equal(t, []c37118.Command{request, start, request}, commands)
+}
+
+func TestDeviceThatClosesItsConnectionAtARequestGetsASessionWithoutOne(t *testing.T) {
+	for script, expected := range map[string]c37118.Command{
+		"|A0|A0|A0":           c37118.CommandSendConfig2,
+		"|A0|A0|A0A0|A0":      c37118.CommandSendConfig2,
+		"|A0|A0||A0||A0.0":    c37118.CommandStart,
+		"|A0|A0|A0|A0.|A0":    c37118.CommandSendConfig2,
+		"|A0|A0|A0|A0.|A0|A0": c37118.CommandStart,
+	} {
+		_, commands := collectSessions(t, script)
+		require.Equal(t, expected, commands[len(commands)-1], script)
+	}
+}
+
+func TestUnansweredConfirmationOfAChangeBitEndsTheSession(t *testing.T) {
+	actual, _ := collectSessions(t, "|A1?1.!1|A1.1..?|B0.0..!|B0.0..?")
+	require.Equal(t, "AAAAABBBB", actual)
+}

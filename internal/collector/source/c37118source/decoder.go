@@ -1,0 +1,42 @@
+package c37118source
+
+import (
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/collector/source"
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Decoder converts the batches of one schema to values.
+type Decoder struct {
+	// Device has the name and the tags of the device file.
+	Device     series.Stream
+	ConfigType c37118.FrameType
+	Config     *c37118.Config
+	frameBytes int
+}
+
+// NewDecoder takes the schema of a Receiver's batch.
+func NewDecoder(schema source.Schema) (*Decoder, error) {
+	device, configType, body, err := schema.Decode()
+	if err != nil {
+		return nil, err
+	}
+	config, err := c37118.ParseConfig(c37118.FrameType(configType), body)
+	if err != nil {
+		return nil, err
+	}
+	return &Decoder{device, c37118.FrameType(configType), config, source.TimeBytes + 1 + config.DataBytes()}, nil
+}
+
+// AppendFrames appends the time of each frame to times. To values, it appends the frame's time quality, and then its Config.AppendValues.
+func (d *Decoder) AppendFrames(times []int64, values []float64, batch source.Batch) ([]int64, []float64, error) {
+	if expected := batch.FrameCount * d.frameBytes; len(batch.Frames) != expected {
+		return nil, nil, fmt.Errorf("a batch of device %q has %d bytes of frames, expected %d", d.Device.Name, len(batch.Frames), expected)
+	}
+	for frameTime, frame := range batch.AllFrames() {
+		times, values = append(times, frameTime), d.Config.AppendValues(append(values, float64(frame[0])), frame[1:])
+	}
+	return times, values, nil
+}

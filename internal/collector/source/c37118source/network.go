@@ -1,0 +1,287 @@
+package c37118source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/collector/source"
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/retry"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+var reconnectBackoff = retry.Backoff{Initial: 50 * time.Millisecond, Max: 2 * time.Second}
+
+const (
+	// udpBufferBytes is requested from the kernel, to absorb pauses of this process.
+	udpBufferBytes = 8 << 20
+	tcpReadBytes   = 16 << 10
+	// maxReadDelay bounds the time for which frames stay in the kernel's buffer, whatever the batch interval.
+	maxReadDelay = 100 * time.Millisecond
+	// A socket counts as drained after drainFailureCount reads that failed, as by waiting for drainReadTimeout.
+	// One is too few, because a deadline can pass before its read starts. maxDrainDuration ends a continuous flow.
+	drainFailureCount = 3
+	drainReadTimeout  = time.Millisecond
+	maxDrainDuration  = time.Second
+)
+
+// Options configures a Group. Every field is required.
+type Options struct {
+	Logger *slog.Logger
+	// SilenceTimeout is the time without data after which a device is connected again.
+	SilenceTimeout time.Duration
+	// ConfirmationTimeout is how long the first frames of a connection wait for the answer to a second request for the configuration.
+	ConfirmationTimeout time.Duration
+	// Dial has the contract of (*net.Dialer).DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// GetReadDelay returns the time for which frames may stay in the kernel's buffer without missing the next TakeOutput.
+	GetReadDelay func() time.Duration
+}
+
+// Group connects the receivers of a device file to the network.
+type Group struct {
+	// Receivers has an element for each device.
+	Receivers []*Receiver
+	options   Options
+	listeners map[string]*listener
+}
+
+// OpenGroup opens the UDP sockets of devices, which Run closes.
+func OpenGroup(devices []Device, options Options) (*Group, error) {
+	if err := validateDevices(devices); err != nil {
+		return nil, err
+	}
+	g := &Group{options: options, listeners: map[string]*listener{}}
+	for _, device := range devices {
+		r := newReceiver(device, options.Logger.With("device", device.Name))
+		if device.Address != "" {
+			r.matcher.confirmationTimeout = options.ConfirmationTimeout
+		}
+		if g.Receivers = append(g.Receivers, r); device.Listen == "" {
+			continue
+		}
+		if g.listeners[device.Listen] == nil {
+			opened, err := openListener(device.Listen, r)
+			if err != nil {
+				g.closeListeners()
+				return nil, err
+			}
+			g.listeners[device.Listen] = opened
+		}
+		g.listeners[device.Listen].receivers[device.IDCode] = r
+	}
+	return g, nil
+}
+
+func (g *Group) closeListeners() {
+	for _, l := range g.listeners {
+		l.conn.Close()
+	}
+}
+
+// Run receives until ctx ends, and then reads what the sockets still hold.
+func (g *Group) Run(ctx context.Context) {
+	var sessions, listeners sync.WaitGroup
+	for _, r := range g.Receivers {
+		r.startSession(time.Now()) // Before the listeners, because it invalidates a configuration that has arrived.
+		sessions.Go(func() { g.runSessions(ctx, r) })
+	}
+	for _, l := range g.listeners {
+		listeners.Go(l.receiveDatagrams)
+	}
+	sessions.Wait()
+	for _, l := range g.listeners {
+		interruptReader(l.conn)
+	}
+	listeners.Wait()
+	g.closeListeners()
+}
+
+// listener is a local UDP socket that one or more devices send to.
+type listener struct {
+	conn      *net.UDPConn
+	receivers map[uint16]*Receiver
+	// first receives the datagrams with an unknown IDCODE, and reports them.
+	first *Receiver
+}
+
+func openListener(address string, first *Receiver) (*listener, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("device %q: %w", first.device.Name, err)
+	}
+	l := &listener{conn.(*net.UDPConn), map[uint16]*Receiver{}, first}
+	_ = l.conn.SetReadBuffer(udpBufferBytes) // The default size also works.
+	return l, nil
+}
+
+// interruptReader makes the reader of conn drain it and return.
+func interruptReader(conn net.Conn) {
+	_ = conn.SetReadDeadline(time.Now()) // It fails only if conn is closed, which also ends the reader.
+}
+
+// drainSocket calls read until the kernel has no more data for conn, which closing it would discard.
+func drainSocket(conn net.Conn, read func() (int, error)) {
+	deadline := time.Now().Add(maxDrainDuration)
+	for failureCount := 0; failureCount < drainFailureCount && time.Now().Before(deadline); {
+		_ = conn.SetReadDeadline(time.Now().Add(drainReadTimeout)) // The read reports a closed connection.
+		if _, err := read(); err != nil {
+			failureCount++
+		}
+	}
+}
+
+// receiveDatagrams runs until interruptReader.
+func (l *listener) receiveDatagrams() {
+	var splitter c37118.Splitter
+	buffer := make([]byte, c37118.MaxFrameBytes)
+	read := func() (int, error) {
+		size, err := l.conn.Read(buffer)
+		r := l.receivers[c37118.PeekIDCode(buffer[:size])]
+		if r == nil {
+			r = l.first
+		}
+		r.receiveBytes(&splitter, buffer[:size], time.Now())
+		r.counters.Add(source.CorruptBytes, splitter.Reset())
+		return size, err
+	}
+	for {
+		if _, err := read(); errors.Is(err, os.ErrDeadlineExceeded) {
+			drainSocket(l.conn, read)
+			return
+		} else if err != nil {
+			l.first.counters.RecordProblem(source.ConnectionFailures, 1, err.Error())
+			time.Sleep(reconnectBackoff.Initial)
+		}
+	}
+}
+
+// runSessions keeps one device streaming until ctx ends. The caller has started the first session of r.
+func (g *Group) runSessions(ctx context.Context, r *Receiver) {
+	for failureCount := 1; ; failureCount++ {
+		previousArrival := r.getLastArrival()
+		err := g.runSession(ctx, r)
+		if ctx.Err() != nil {
+			return
+		}
+		r.counters.RecordProblem(source.ConnectionFailures, 1, err.Error())
+		if r.getLastArrival().After(previousArrival) {
+			failureCount = 1
+		}
+		if !reconnectBackoff.Wait(ctx, task.System, failureCount) {
+			return
+		}
+		r.startSession(time.Now())
+	}
+}
+
+// runSession connects to a device and sends it commands, until the connection
+// fails, the device is silent or ctx ends.
+func (g *Group) runSession(ctx context.Context, r *Receiver) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	network, address := r.device.splitAddress()
+	var sendFrame func([]byte) (int, error)
+	switch {
+	case network == "":
+		sendFrame = io.Discard.Write
+	case network == "udp" && r.device.Listen != "":
+		remote, err := net.ResolveUDPAddr(network, address)
+		if err != nil {
+			return err
+		}
+		sendFrame = func(frame []byte) (int, error) { return g.listeners[r.device.Listen].conn.WriteToUDP(frame, remote) }
+	default:
+		dialCtx, cancelDial := context.WithTimeout(ctx, g.options.SilenceTimeout)
+		conn, err := g.options.Dial(dialCtx, network, address)
+		cancelDial()
+		if err != nil {
+			return err
+		}
+		sendFrame = func(frame []byte) (int, error) {
+			_ = conn.SetWriteDeadline(time.Now().Add(g.options.SilenceTimeout)) // Write reports a closed connection.
+			return conn.Write(frame)
+		}
+		isFinished := make(chan struct{})
+		go func() {
+			defer close(isFinished)
+			cancel(g.readConnection(conn, r))
+		}()
+		defer func() {
+			interruptReader(conn)
+			<-isFinished
+			conn.Close()
+		}()
+	}
+	return g.sendCommands(ctx, r, sendFrame)
+}
+
+func (g *Group) sendCommands(ctx context.Context, r *Receiver, sendFrame func([]byte) (int, error)) error {
+	checkInterval := min(commandInterval, g.options.SilenceTimeout) / 2
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		for _, command := range r.selectCommands(time.Now()) {
+			_, err := sendFrame(c37118.EncodeCommand(command, r.device.IDCode, uint32(time.Now().Unix())))
+			if err != nil {
+				return err
+			}
+		}
+		// After a pause of this process, the frames are still in the socket. The second check follows their reading.
+		if now := time.Now(); r.checkSilence(now, g.options.SilenceTimeout) != nil && task.System.Sleep(ctx, checkInterval) {
+			if err := r.checkSilence(now, g.options.SilenceTimeout); err != nil {
+				return err
+			}
+		}
+		if err := r.checkHeldFrames(time.Now()); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			// No stop command is sent, because a concentrator can apply it to all its receivers.
+			return context.Cause(ctx)
+		case <-ticker.C:
+		case <-r.hasCommand:
+		}
+	}
+}
+
+// readConnection passes the data of conn to r, and returns the error that ends it.
+func (g *Group) readConnection(conn net.Conn, r *Receiver) error {
+	var splitter c37118.Splitter
+	buffer := make([]byte, tcpReadBytes)
+	udpConn, isUDP := conn.(*net.UDPConn)
+	if isUDP {
+		buffer = make([]byte, c37118.MaxFrameBytes)
+		_ = udpConn.SetReadBuffer(udpBufferBytes) // The default size also works.
+	}
+	read := func() (int, error) {
+		size, err := conn.Read(buffer)
+		if r.receiveBytes(&splitter, buffer[:size], time.Now()); isUDP {
+			r.counters.Add(source.CorruptBytes, splitter.Reset())
+		}
+		return size, err
+	}
+	for {
+		size, err := read()
+		if err != nil {
+			drainSocket(conn, read)
+			if r.counters.Add(source.CorruptBytes, splitter.Reset()); errors.Is(err, io.EOF) {
+				return errors.New("the device closed the connection")
+			}
+			return err
+		}
+		if !isUDP && size < len(buffer) {
+			// Waking for each frame costs far more than decoding it, so the kernel
+			// buffers the frames until shortly before the next batch.
+			time.Sleep(min(g.options.GetReadDelay(), maxReadDelay, g.options.SilenceTimeout/4))
+		}
+	}
+}
