@@ -14,7 +14,7 @@ import (
 )
 
 // MaxJoinStreams is the largest number of streams in a Join.
-const MaxJoinStreams = 4096
+const MaxJoinStreams = 8192
 
 const (
 	joinBatchCells   = 256 << 10

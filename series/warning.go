@@ -6,6 +6,7 @@ type WarningCode string
 // The codes of warnings.
 const (
 	WarningBadStatus       WarningCode = "bad_status"       // The result omits the samples that a status stream flags.
+	WarningFlaggedSamples  WarningCode = "flagged_samples"  // The result includes, or may include, samples that a status stream flags.
 	WarningNotEvaluated    WarningCode = "not_evaluated"    // A search had no value to compare with its threshold.
 	WarningUnpairedPoints  WarningCode = "unpaired_points"  // A quantity omits the times at which only some of its streams have a point.
 	WarningLostFrames      WarningCode = "lost_frames"      // The low-pass filter omits the rows whose windows lack regular samples.

@@ -95,7 +95,7 @@ func (c comtradeChannels) countDigitalBytes() int {
 func (c comtradeChannels) formatLines(columns []comtradeColumn) []string {
 	var names []string
 	for _, index := range c.analogIndexes {
-		names = append(names, columns[index].Name)
+		names = append(names, columns[index].shortenExpression())
 	}
 	for _, index := range c.digitalIndexes {
 		names = columns[index].appendDigitalNames(names)
@@ -115,6 +115,16 @@ func (c comtradeChannels) formatLines(columns []comtradeColumn) []string {
 		lines = append(lines, fmt.Sprintf("%d,%s,,,0", offset+1, id))
 	}
 	return lines
+}
+
+// shortenExpression returns the name of the column. A long expression loses its middle, because its start names its function.
+func (c *comtradeColumn) shortenExpression() string {
+	const partLength = maxChannelIDLength/2 - 6 // It leaves room for the ellipsis and for a suffix of makeDistinct.
+	characters := []rune(c.Name)
+	if !c.IsComputed || len(characters) <= 2*partLength+len("...") {
+		return c.Name
+	}
+	return string(characters[:partLength]) + "..." + string(characters[len(characters)-partLength:])
 }
 
 // formatTransformer returns the primary factor, the secondary factor and the side of the values.
@@ -144,6 +154,9 @@ func findStation(columns []comtradeColumn) string {
 	for _, column := range columns {
 		if column.Station != station {
 			station = ""
+		}
+		if column.IsComputed { // A slash in an expression is no path.
+			parent = ""
 		}
 		for parent != "" && !strings.HasPrefix(column.Name, parent+"/") {
 			parent = parent[:max(0, strings.LastIndexByte(parent, '/'))]

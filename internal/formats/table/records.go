@@ -19,7 +19,7 @@ import (
 type Time int64
 
 // Record has one value for each field: nil, a string, a Time, a uint64, a
-// float64 or a map of strings.
+// bool, a float64 or a map of strings.
 type Record []any
 
 // RecordSchema describes a list of records, for results that are not a function of time.
@@ -137,6 +137,8 @@ func (w *RecordWriter) formatCells(record Record) []string {
 			cells[index] = string(appendCSVTime(nil, int64(value), w.schema.IntegerTimes))
 		case uint64:
 			cells[index] = strconv.FormatUint(value, 10)
+		case bool:
+			cells[index] = strconv.FormatBool(value)
 		case float64:
 			cells[index] = string(textformat.AppendFloat(nil, value))
 		case map[string]string:

@@ -37,6 +37,8 @@ type Column struct {
 	TransformerRatio float64
 	// BitNames has one element for a Boolean, and 16, from bit 0, for a digital word. An element may be empty.
 	BitNames []string
+	// IsComputed says that Name is that of a quantity, which can be a whole expression.
+	IsComputed bool
 	// IsCount selects an integer type in the formats that have types.
 	IsCount bool
 }

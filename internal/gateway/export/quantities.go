@@ -23,6 +23,8 @@ type dataset struct {
 	// streams describes the results: the stored streams, and then the quantities.
 	streams  []series.Stream
 	interval series.Interval
+	// widenedInterval is set for windows, which max_windows extends beyond interval.
+	widenedInterval series.Interval
 	// quantities has one element for each of streams. It is nil if the query returns stored points unchanged.
 	quantities []*quantity.Quantity
 	reader     quantity.Reader

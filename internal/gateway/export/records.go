@@ -69,13 +69,24 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	if err != nil {
 		return err
 	}
-	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: []string{"name", "time", "value"}})
+	isExcluded, err := r.findExcludedPoints(ctx, streams, points)
+	if err != nil {
+		return err
+	}
+	fields := []string{"name", "time", "value"}
+	if isExcluded != nil {
+		fields = append(fields, "flagged")
+	}
+	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: fields})
 	for index, point := range points {
-		record := table.Record{streams[index].Name, nil, nil}
+		record := table.Record{streams[index].Name, nil, nil, nil}
 		if point != nil {
 			record[1], record[2] = table.Time(point.Time), point.Value
 		}
-		if err := writer.Write(record); err != nil {
+		if isFlagged, hasStatus := isExcluded[index]; hasStatus {
+			record[3] = isFlagged
+		}
+		if err := writer.Write(record[:len(fields)]); err != nil {
 			return err
 		}
 	}
@@ -121,16 +132,27 @@ func (r *Request) writeCompleteness(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	writer := r.newRecordWriter(table.RecordSchema{
-		Name: "streams", Fields: []string{"name", "expected", "received", "non_finite", "gap_count"},
-		ChildName: "gap", ChildFields: []string{"start", "end", "missing"},
-	})
+	flagged, err := r.countFlaggedSamples(ctx, streams, interval)
+	if err != nil {
+		return err
+	}
+	fields := []string{"name", "expected", "received", "non_finite", "gap_count"}
+	if flagged != nil {
+		fields = append(fields, "flagged")
+	}
+	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: fields, ChildName: "gap", ChildFields: []string{"start", "end", "missing"}})
 	for index, report := range reports {
 		var gaps []table.Record
 		for _, gap := range report.Gaps {
 			gaps = append(gaps, table.Record{table.Time(gap.Start), table.Time(gap.End), gap.Missing})
 		}
-		if err := writer.Write(table.Record{streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount}, gaps...); err != nil {
+		record := table.Record{streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount}
+		if flagged != nil { // Points can arrive between the requests.
+			count := min(flagged[index].total, report.Received)
+			record[2], record[3] = report.Received-count, report.NonFinite-min(flagged[index].nonFinite, report.NonFinite)
+			record = append(record, count)
+		}
+		if err := writer.Write(record, gaps...); err != nil {
 			return err
 		}
 	}

@@ -52,7 +52,7 @@ const (
 	oneStream   = "stream id"
 	manyStreams = "stream id prefix contains tag"
 	interval    = "start end time_unit"
-	windowWidth = "width max_windows mean"
+	windowWidth = "width max_windows mean count_flagged"
 	computation = "quantity tolerance exclude_status"
 	resampling  = "rate interpolation max_gap"
 )
@@ -66,11 +66,11 @@ var Kinds = map[string]Kind{
 	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to"}, true, (*Request).writeJoin},
 	"batch/raw":     {[]string{manyStreams, interval, computation, resampling}, false, (*Request).writeRawBatch},
 	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, false, (*Request).writeWindowsBatch},
-	"earliest":      {[]string{manyStreams}, false, (*Request).writeEarliest},
-	"latest":        {[]string{manyStreams}, false, (*Request).writeLatest},
-	"nearest":       {[]string{manyStreams, "time time_unit direction"}, false, (*Request).writeNearest},
+	"earliest":      {[]string{manyStreams, "exclude_status"}, false, (*Request).writeEarliest},
+	"latest":        {[]string{manyStreams, "exclude_status"}, false, (*Request).writeLatest},
+	"nearest":       {[]string{manyStreams, "time time_unit direction", "exclude_status"}, false, (*Request).writeNearest},
 	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, false, (*Request).writeExcursions},
-	"completeness":  {[]string{manyStreams, interval, "rate max_gaps"}, false, (*Request).writeCompleteness},
+	"completeness":  {[]string{manyStreams, interval, "rate max_gaps", "exclude_status"}, false, (*Request).writeCompleteness},
 	"changes":       {[]string{manyStreams, interval, "since"}, false, (*Request).writeChanges},
 	"streams":       {[]string{manyStreams, "quantity search limit after after_id unknown"}, false, (*Request).writeStreams},
 }

@@ -19,8 +19,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// maxJoinedStreams leaves room for the status stream of each.
+const maxJoinedStreams = client.MaxJoinStreams / 2
+
 var windowColumns = []table.Column{
 	{Name: "count", IsCount: true}, {Name: "min"}, {Name: "mean"}, {Name: "max"}, {Name: "stddev"}, {Name: "non_finite", IsCount: true},
+	{Name: "flagged", IsCount: true}, // Only with count_flagged.
 }
 
 // streamTables is a result with one table for each stream.
@@ -42,10 +46,10 @@ func (r *Request) writeWindowsBatch(ctx context.Context) error {
 	return r.writeBatch(ctx, r.openWindows)
 }
 
-func convertParts[T any](parts iter.Seq2[client.Part[T], error], convert func(T) series.Rows) iter.Seq2[client.Part[series.Rows], error] {
-	return func(yield func(client.Part[series.Rows], error) bool) {
+func convertParts[T, Result any](parts iter.Seq2[client.Part[T], error], convert func(T) Result) iter.Seq2[client.Part[Result], error] {
+	return func(yield func(client.Part[Result], error) bool) {
 		for part, err := range parts {
-			if !yield(client.Part[series.Rows]{StreamIndex: part.StreamIndex, Data: convert(part.Data)}, err) {
+			if !yield(client.Part[Result]{StreamIndex: part.StreamIndex, Data: convert(part.Data)}, err) {
 				return
 			}
 		}
@@ -61,6 +65,11 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	if err != nil {
 		return streamTables{}, err
 	}
+	if r.IsCommand {
+		if err := r.reportStoredFlags(ctx, data); err != nil {
+			return streamTables{}, err
+		}
+	}
 	column := table.Column{Name: "value"}
 	if r.Format.Name == "json" {
 		column.Name = "values"
@@ -72,12 +81,26 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
 }
 
-func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
-	data, err := r.selectDataset(ctx, r.Format.Name == "comtrade")
-	if err != nil {
-		return streamTables{}, err
+// reportStoredFlags warns about the flagged samples in the columns of data that keep them by default.
+func (r *Request) reportStoredFlags(ctx context.Context, data dataset) error {
+	switch {
+	case r.keepsFlaggedSamples():
+		return nil
+	case r.keepsStoredColumns():
+		return r.reportIncludedFlags(ctx, data.streams[:len(data.streams)-len(r.Parameters["quantity"])], data.interval)
+	case data.reader.StatusMask == 0:
+		return r.reportIncludedFlags(ctx, data.streams, data.interval)
+	default:
+		return nil
 	}
-	ctx, err = r.beginScan(ctx, &data)
+}
+
+func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
+	countsFlagged := r.Parameters.Has("count_flagged")
+	if countsFlagged && (r.Parameters.Get("count_flagged") != "true" || !r.summarizesStoredPoints()) {
+		return streamTables{}, invalidf("count_flagged=%.32q, expected true, without quantity, rate or mean=circular", r.Parameters.Get("count_flagged"))
+	}
+	data, err := r.selectDataset(ctx, r.Format.Name == "comtrade")
 	if err != nil {
 		return streamTables{}, err
 	}
@@ -85,13 +108,32 @@ func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
 	if err != nil {
 		return streamTables{}, err
 	}
-	interval, width, err := r.chooseWindows(ctx, data.listInputIDs(), data.interval)
-	schema := table.Schema{Columns: windowColumns, IntegerTimes: r.hasIntegerTimes()}
+	ids := series.ListIDs(data.streams)
+	if r.isAnalysis() {
+		ids = data.listInputIDs()
+	}
+	interval, width, err := r.chooseWindows(ctx, ids, data.interval)
+	if err == nil {
+		data, err = r.prepareWindows(ctx, data, interval)
+	}
+	if err == nil {
+		ctx, err = r.beginScan(ctx, &data)
+	}
+	if err != nil {
+		return streamTables{}, err
+	}
+	schema := table.Schema{Columns: windowColumns[:len(windowColumns)-1], IntegerTimes: r.hasIntegerTimes()}
+	if countsFlagged {
+		schema.Columns = windowColumns
+	}
 	if r.Parameters.Has("max_windows") {
 		schema.WindowWidth = int64(width)
 	}
-	parts := convertParts(r.scanWindows(ctx, data, quantity.WindowGrid{Interval: interval, Width: width}, mean), toWindowRows)
-	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, err
+	keepsFlagged := r.keepsFlaggedSamples()
+	parts := convertParts(r.scanWindows(ctx, data, quantity.WindowGrid{Interval: interval, Width: width}, mean), func(windows []quantity.FilteredWindow) series.Rows {
+		return toWindowRows(windows, len(schema.Columns), keepsFlagged)
+	})
+	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
 }
 
 func (r *Request) chooseWindows(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, time.Duration, error) {
@@ -116,15 +158,24 @@ func (r *Request) chooseWindows(ctx context.Context, ids []series.StreamID, inte
 	return interval, width, err
 }
 
-func toWindowRows(windows []series.Window) series.Rows {
-	rows := series.Rows{Times: make([]int64, len(windows)), Columns: make([]series.Cells, len(windowColumns))}
+// toWindowRows returns the first columnCount of windowColumns. It omits a window whose counts in those are all 0.
+func toWindowRows(windows []quantity.FilteredWindow, columnCount int, keepsFlagged bool) series.Rows {
+	rows := series.Rows{Times: make([]int64, 0, len(windows)), Columns: make([]series.Cells, columnCount)}
 	for column := range rows.Columns {
-		rows.Columns[column].Values = make([]float64, len(windows))
+		rows.Columns[column].Values = make([]float64, 0, len(windows))
 	}
-	for row, window := range windows {
-		rows.Times[row] = window.Start
-		for column, value := range [...]float64{float64(window.Count), window.Min, window.Mean, window.Max, window.StdDev, float64(window.NonFinite)} {
-			rows.Columns[column].Values[row] = value
+	for _, filtered := range windows {
+		window := filtered.Window
+		if keepsFlagged {
+			window = filtered.Stored
+		}
+		if window.Count+window.NonFinite == 0 && columnCount < len(windowColumns) {
+			continue
+		}
+		rows.Times = append(rows.Times, window.Start)
+		values := [...]float64{float64(window.Count), window.Min, window.Mean, window.Max, window.StdDev, float64(window.NonFinite), float64(filtered.ExcludedCount)}
+		for column, value := range values[:columnCount] {
+			rows.Columns[column].Values = append(rows.Columns[column].Values, value)
 		}
 	}
 	return rows
@@ -138,8 +189,8 @@ func (r *Request) writeSingle(ctx context.Context, open func(context.Context) (s
 	if len(result.streams) > 1 {
 		return invalidf("%d streams are selected, expected one; /v1/batch/raw, /v1/batch/windows and /v1/join read several", len(result.streams))
 	}
-	if r.Format.Name == "comtrade" {
-		if result.schema.Columns, err = describeChannels(result.streams[0], result.schema.Columns); err != nil {
+	if r.Format.Name != "json" && len(result.streams) == 1 {
+		if result.schema.Columns, err = r.describeValueColumns(ctx, result.streams, result.schema.Columns); err != nil {
 			return err
 		}
 	}
@@ -171,20 +222,23 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	streamCount := max(len(data.streams), len(data.listInputIDs()))
-	if streamCount > client.MaxJoinStreams {
-		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", streamCount, client.MaxJoinStreams)
+	if streamCount := max(len(data.streams), quantity.CountInputStreams(data.quantities)); streamCount > maxJoinedStreams {
+		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", streamCount, maxJoinedStreams)
 	}
-	if err := r.reserveMemory(ctx, streamCount*joinedStreamBytes); err != nil {
+	if err := r.reserveMemory(ctx, max(len(data.streams), len(data.listInputIDs()))*joinedStreamBytes); err != nil {
 		return err
 	}
 	ctx, err = r.beginScan(ctx, &data)
 	if err != nil {
 		return err
 	}
+	if err := r.reportStoredFlags(ctx, data); err != nil {
+		return err
+	}
 	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes(), TriggerTime: triggerTime}
-	for _, stream := range data.streams {
+	for index, stream := range data.streams {
 		column := describeColumn(stream)
+		column.IsComputed = index >= len(data.streams)-len(r.Parameters["quantity"])
 		if r.Format.Name == "comtrade" {
 			if column.Multiplier, column.Offset, err = quantity.FindLinearCalibration(stream); err != nil {
 				return err
@@ -233,14 +287,21 @@ func describeColumn(stream series.Stream) table.Column {
 	return column
 }
 
-// describeChannels returns columns, which have the values of stream or their statistics, with the properties that COMTRADE declares.
-func describeChannels(stream series.Stream, columns []table.Column) (channels []table.Column, err error) {
-	values := describeColumn(stream)
-	if values.Multiplier, values.Offset, err = quantity.FindLinearCalibration(stream); err != nil {
-		return nil, err
+// describeValueColumns returns columns, which have the values of one stream or their statistics, with its unit and its calibration.
+func (r *Request) describeValueColumns(ctx context.Context, streams []series.Stream, columns []table.Column) (channels []table.Column, err error) {
+	if !r.Parameters.Has("quantity") && (r.Format.Name != "csv" || r.IsCommand) { // Only a CSV file has metadata.
+		if streams, err = r.describeStreams(ctx, streams); ignoreDamagedMetadata(err) != nil {
+			return nil, err
+		}
+	}
+	values := describeColumn(streams[0])
+	if r.Format.Name == "comtrade" {
+		if values.Multiplier, values.Offset, err = quantity.FindLinearCalibration(streams[0]); err != nil {
+			return nil, err
+		}
 	}
 	if len(columns) > 1 { // A statistic of digital words is analog.
-		values.BitNames = nil
+		values.BitNames, values.Tags = nil, nil
 	}
 	for _, column := range columns {
 		channel := values

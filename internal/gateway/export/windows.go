@@ -15,7 +15,7 @@ import (
 
 var means = map[string]quantity.Mean{"auto": quantity.MeanAuto, "circular": quantity.MeanCircular, "arithmetic": quantity.MeanArithmetic}
 
-type windowParts = iter.Seq2[client.Part[[]series.Window], error]
+type windowParts = iter.Seq2[client.Part[[]quantity.FilteredWindow], error]
 
 func (r *Request) parseMean(data dataset) (quantity.Mean, error) {
 	mean, isValid := means[cmp.Or(r.Parameters.Get("mean"), "auto")]
@@ -32,37 +32,100 @@ func (r *Request) parseMean(data dataset) (quantity.Mean, error) {
 	return mean, nil
 }
 
+// summarizesStoredPoints reports whether the owners' summaries give the windows of the query.
+func (r *Request) summarizesStoredPoints() bool {
+	return !r.isAnalysis() && r.Parameters.Get("mean") != "circular"
+}
+
+// prepareWindows completes data, whose windows cover interval. They exclude bad samples by default. The result has quantities.
+func (r *Request) prepareWindows(ctx context.Context, data dataset, interval series.Interval) (dataset, error) {
+	data.widenedInterval = interval
+	switch {
+	case r.isAnalysis() || data.reader.StatusMask != 0:
+		return data, nil
+	case !r.Parameters.Has("exclude_status") || r.Parameters.Has("count_flagged"):
+		found, err := r.findDefaultStatuses(ctx, data.streams, interval)
+		data.quantities, data.reader = found.quantities, found.reader
+		return data, err
+	case data.quantities == nil:
+		described, err := r.describeStreams(ctx, data.streams)
+		for _, stream := range described {
+			data.quantities = append(data.quantities, quantity.FromStream(stream))
+		}
+		return data, ignoreDamagedMetadata(err)
+	default:
+		return data, nil
+	}
+}
+
+// ignoreDamagedMetadata keeps the points of a stream readable without its tags.
+func ignoreDamagedMetadata(err error) error {
+	if series.HasCode(err, series.CodeDataLoss) {
+		return nil
+	}
+	return err
+}
+
 func (r *Request) scanWindows(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
-	if data.quantities != nil {
+	if !r.summarizesStoredPoints() {
 		parts := quantity.PrefetchScans(ctx, len(data.quantities), func(ctx context.Context, index int) iter.Seq2[[]series.Window, error] {
 			return data.reader.ScanWindows(ctx, data.quantities[index], grid, mean)
 		})
-		return appendWarnings(r, data, parts)
+		return convertParts(appendWarnings(r, data, parts), quantity.KeepWindows)
 	}
-	source := r.Client
-	if mean == quantity.MeanArithmetic {
-		source = source.WithArithmeticMeans()
-	}
-	parts := source.ScanWindows(ctx, data.listInputIDs(), grid.Interval, grid.Width)
-	if mean == quantity.MeanArithmetic || !r.mayHaveAngle(ctx, data.streams) {
+	parts := r.scanSummaries(ctx, data, grid, mean)
+	if mean == quantity.MeanArithmetic || !slices.ContainsFunc(data.quantities, func(q *quantity.Quantity) bool { return quantity.IsAngle(q.Stream) }) {
 		return parts
 	}
 	r.expectLateWarnings()
 	return r.reportOmittedMeans(data.streams, parts)
 }
 
-// mayHaveAngle reads the tags of streams, unless a filter has returned them.
-func (r *Request) mayHaveAngle(ctx context.Context, streams []series.Stream) bool {
-	if hasAngle := slices.ContainsFunc(streams, quantity.IsAngle); hasAngle || r.hasFilter() {
-		return hasAngle
+// scanSummaries yields the windows of stored streams. Consecutive streams without excluded samples share their requests.
+func (r *Request) scanSummaries(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
+	source, ids := r.Client, series.ListIDs(data.streams)
+	if mean == quantity.MeanArithmetic {
+		source = source.WithArithmeticMeans()
 	}
-	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
-	return err != nil || slices.ContainsFunc(stored, func(stream *series.Stream) bool { return stream != nil && quantity.IsAngle(*stream) })
+	isFiltered := func(index int) bool { return data.excluded.GetUpperBound(data.quantities[index]) > 0 }
+	var starts []int
+	for index := range ids {
+		if index == 0 || isFiltered(index) || isFiltered(index-1) {
+			starts = append(starts, index)
+		}
+	}
+	starts = append(starts, len(ids))
+	scanGroup := func(ctx context.Context, group int) windowParts {
+		return func(yield func(client.Part[[]quantity.FilteredWindow], error) bool) {
+			start := starts[group]
+			for part, err := range source.ScanWindows(ctx, ids[start:starts[group+1]], grid.Interval, grid.Width) {
+				result := client.Part[[]quantity.FilteredWindow]{StreamIndex: start + part.StreamIndex}
+				if err == nil && isFiltered(start) {
+					result.Data, err = data.reader.FilterWindows(ctx, data.quantities[start], grid, mean, part.Data)
+				} else {
+					result.Data = quantity.KeepWindows(part.Data)
+				}
+				if !yield(result, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+	if len(starts) == 2 {
+		return scanGroup(ctx, 0)
+	}
+	return func(yield func(client.Part[[]quantity.FilteredWindow], error) bool) {
+		for part, err := range quantity.PrefetchScans(ctx, len(starts)-1, scanGroup) {
+			if !yield(part.Data, err) {
+				return
+			}
+		}
+	}
 }
 
 // reportOmittedMeans yields parts, and then adds a warning for each of streams that has windows with points but no mean.
 func (r *Request) reportOmittedMeans(streams []series.Stream, parts windowParts) windowParts {
-	return func(yield func(client.Part[[]series.Window], error) bool) {
+	return func(yield func(client.Part[[]quantity.FilteredWindow], error) bool) {
 		counts := make([]uint64, len(streams))
 		for part, err := range parts {
 			for _, window := range part.Data {
@@ -88,7 +151,7 @@ func (r *Request) checkAngleUnits(ctx context.Context, data *dataset) error {
 	interpolates := data.reader.Resampling != nil && data.reader.Resampling.Method != quantity.MethodPrevious
 	averages := r.hasAnyParameter("width", "max_windows") && r.Parameters.Get("mean") != "arithmetic"
 	ids := quantity.ListAnglesWithoutUnit(data.quantities)
-	if len(ids) == 0 || !interpolates && !averages {
+	if len(ids) == 0 || r.summarizesStoredPoints() || !interpolates && !averages {
 		return nil
 	}
 	totals, err := r.Client.WithArithmeticMeans().WindowsMany(ctx, ids, data.interval, math.MaxInt64)

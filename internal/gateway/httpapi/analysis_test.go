@@ -117,12 +117,15 @@ func testRectangularSags(t *testing.T, s *testServer) {
 }
 
 func testLongExcursions(t *testing.T, s *testServer) {
-	s.writeSignal(t, "l/early", "", 1024, newPulse(0, 800, 50, 100))
-	s.writeSignal(t, "l/late", "", 1024, newPulse(100, 1024, 50, 100))
-	s.writeSignal(t, "l/middle", "", 1024, newPulse(100, 900, 50, 100))
+	for prefix, tags := range map[string]string{"l/": `"nominal":"100"`, "untagged/": ""} {
+		s.writeSignal(t, prefix+"early", tags, 1024, newPulse(0, 800, 50, 100))
+		s.writeSignal(t, prefix+"late", tags, 1024, newPulse(100, 1024, 50, 100))
+		s.writeSignal(t, prefix+"middle", tags, 1024, newPulse(100, 900, 50, 100))
+	}
 	s.writeSignal(t, "l/short swell", "", 1024, newPulse(100, 400, 150, 100))
 	s.writeStream(t, "l/years later", "", "1700000000000000000", "100")
-	s.writeSignal(t, "long swell", "", 1024, newPulse(100, 1024, 150, 100))
+	s.writeSignal(t, "untagged/swell", "", 1024, newPulse(100, 1024, 150, 100))
+	s.writeSignal(t, "long swell", `"nominal":"100"`, 1024, newPulse(100, 1024, 150, 100))
 	s.writeSignal(t, "tagged swell", `"nominal":"101"`, 1024, newPulse(0, 100, 150, 100))
 	s.writeSignal(t, "filler/V", "", 1024, newPulse(0, 600, 9999, 100))
 	s.writeSignal(t, "filler/status", "", 1024, newPulse(0, 600, 0x8000, 0))
@@ -132,6 +135,11 @@ func testLongExcursions(t *testing.T, s *testServer) {
 		sags + "&stream=tagged swell":                               "",
 		sags + "&stream=filler/V":                                   "",
 		"excursions?above=1.1&relative_to=median&stream=long swell": "long swell,100,1023,924,150,100,1.5",
+	})
+	const advice = "cannot tell which is normal; set its tag nominal"
+	s.expectRefusals(t, map[string]string{
+		sags + "&stream=untagged/early": advice, sags + "&stream=untagged/late": advice, sags + "&stream=untagged/middle": advice,
+		"excursions?above=1.1&relative_to=median&stream=untagged/swell": advice,
 	})
 }
 

@@ -142,3 +142,14 @@ func (q *Quantity) ListWarnings() (warnings []series.Warning) {
 	}
 	return warnings
 }
+
+// CountInputStreams returns the number of distinct streams that quantities read, apart from their status streams.
+func CountInputStreams(quantities []*Quantity) int {
+	isInput := map[series.StreamID]bool{}
+	for _, q := range quantities {
+		for _, input := range q.inputs {
+			isInput[input.stream.ID] = true
+		}
+	}
+	return len(isInput)
+}

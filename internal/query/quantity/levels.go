@@ -46,7 +46,7 @@ func (s *Search) estimateNominal(ctx context.Context, searched *Quantity, window
 			}
 		}
 	}
-	return estimateNominal(searched.Stream, median, edges, s.Threshold), nil
+	return selectNominal(searched.Stream, median, edges, s.Threshold)
 }
 
 // narrowGrid divides the part of grid in which the stream has points, until they are in enough of its windows.
@@ -120,7 +120,7 @@ func (s *Search) convertLevelWindows(ctx context.Context, searched *Quantity, gr
 
 // listFlaggedWindows returns the windows of grid in which the status stream of stored excludes samples.
 func (s *Search) listFlaggedWindows(ctx context.Context, stored *Quantity, grid WindowGrid) (intervals []series.Interval, _ error) {
-	if s.Excluded.getUpperBound(stored) == 0 {
+	if s.Excluded.GetUpperBound(stored) == 0 {
 		return nil, nil
 	}
 	statusID := stored.inputs[0].status.ID

@@ -25,32 +25,26 @@ func isValidBase(base float64) bool { return base > 0 && !math.IsInf(base, 0) }
 
 func findMedian(levels []float64) float64 { return slices.Sorted(slices.Values(levels))[len(levels)/2] }
 
-// estimateNominal returns the normal level of a magnitude. That is its median level, unless an excursion beyond the relative
-// threshold lasts for over half of the interval. The level at one of its edges, or the tag nominal, then replaces the median.
-func estimateNominal(stream series.Stream, median float64, edges [2]float64, threshold series.Threshold) float64 {
-	estimate := median
-	minChange := max(math.Abs(threshold.Value-1), minLevelChange)
+// selectNominal returns the base of a relative threshold, which is the median level. If that is itself an excursion from the level
+// at an edge of the interval, the values cannot show which level is normal, so the tag nominal must. That tag is also
+// the base if the median is an excursion from it.
+func selectNominal(stream series.Stream, median float64, edges [2]float64, threshold series.Threshold) (float64, error) {
 	tagged, tagError := ParseNominal(stream)
-	for index, level := range edges {
-		var isNormal bool
-		switch {
-		case math.Abs(estimate/level-1) <= minChange:
-		case tagError == nil:
-			isNormal = math.Abs(level-tagged) < math.Abs(estimate-tagged)
-		case threshold.Below:
-			isNormal = level > estimate
-		default: // A lower level at the end is more often an outage than the end of a swell.
-			isNormal = level < estimate && index == 0
-		}
-		if isNormal {
-			estimate = level
+	minChange := max(math.Abs(threshold.Value-1), minLevelChange)
+	for _, level := range edges {
+		if math.Abs(median/level-1) > minChange && threshold.Below == (level > median) {
+			if tagError != nil {
+				return 0, invalidf("stream %q has the median level %.6g, and %.6g at an end of the interval, so relative_to=median cannot tell which is normal; "+
+					"set its tag nominal, or select a longer interval, or pass an absolute threshold", stream.Name, median, level)
+			}
+			return tagged, nil
 		}
 	}
 	limit := tagged * threshold.Value
-	if tagError == nil && (threshold.Below && estimate < limit && limit <= tagged || !threshold.Below && estimate > limit && limit >= tagged) {
-		return tagged // The excursion covers the whole interval.
+	if tagError == nil && (threshold.Below && median < limit && limit <= tagged || !threshold.Below && median > limit && limit >= tagged) {
+		return tagged, nil
 	}
-	return estimate
+	return median, nil
 }
 
 // listLevels returns the mean of each window, or its maximum if it may contain the zeros that devices send as filler.

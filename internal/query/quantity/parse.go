@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -99,7 +100,7 @@ func (c *compiler) compileNode(ctx context.Context, node ast.Expr) (term, error)
 		if name, isName := parseStreamName(node); isName {
 			return c.compileStream(ctx, name)
 		}
-		if value, err := strconv.ParseFloat(node.Value, 64); err == nil {
+		if value, isNumber := textformat.ParseFloat(node.Value); isNumber {
 			return newConstant(value), nil
 		}
 	case *ast.UnaryExpr:

@@ -90,7 +90,7 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	for index, searched := range s.Quantities {
 		ids[index] = searched.Stream.ID
 	}
-	grid := coverInterval(s.Interval)
+	grid := CoverInterval(s.Interval)
 	s.totals, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err != nil || !s.EstimatesNominals {
 		return err
@@ -164,7 +164,7 @@ func (s *Search) requireValue(ctx context.Context, stored *Quantity, totals []se
 	switch {
 	case finiteCount == 0:
 		return errNoValues
-	case finiteCount > s.Excluded.getUpperBound(stored):
+	case finiteCount > s.Excluded.GetUpperBound(stored):
 		return nil
 	default:
 		return s.Reader.requireValue(ctx, stored, s.Interval)

@@ -15,16 +15,10 @@ import (
 // checkParentStatuses fails if the result in interval depends on whether the parentStatus of an input is its status stream.
 func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity, interval series.Interval) error {
 	var inputs []*input
-	var statusIDs []series.StreamID
-	isListed := map[series.StreamID]bool{}
 	for _, q := range quantities {
 		inputs = append(inputs, q.inputs...)
 	}
-	for _, input := range inputs {
-		if status := input.parentStatus; status.Name != "" && !isListed[status.ID] {
-			isListed[status.ID], statusIDs = true, append(statusIDs, status.ID)
-		}
-	}
+	statusIDs := listParentStatusIDs(quantities)
 	if len(statusIDs) == 0 {
 		return nil
 	}
@@ -41,6 +35,18 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 		group.Go(func() error { return r.checkParentStatus(groupContext, input, interval) })
 	}
 	return group.Wait()
+}
+
+func listParentStatusIDs(quantities []*Quantity) (ids []series.StreamID) {
+	isListed := map[series.StreamID]bool{}
+	for _, q := range quantities {
+		for _, input := range q.inputs {
+			if status := input.parentStatus; status.Name != "" && !isListed[status.ID] {
+				isListed[status.ID], ids = true, append(ids, status.ID)
+			}
+		}
+	}
+	return ids
 }
 
 // checkParentStatus fails if source.parentStatus flags a sample of source in interval that source.status does not.

@@ -16,16 +16,16 @@ import (
 // maxBandCount bounds the searches of one count. A band is the words that differ only below the lowest bit of the mask.
 const maxBandCount = 16
 
-// coverInterval returns a grid with as few windows as cover interval, which is one for up to 292 years.
-func coverInterval(interval series.Interval) WindowGrid {
+// CoverInterval returns a grid with as few windows as cover interval, which is one for up to 292 years.
+func CoverInterval(interval series.Interval) WindowGrid {
 	return WindowGrid{Interval: interval, Width: time.Duration(math.MaxInt64)}
 }
 
 // ExcludedCounts has the number of samples that each status stream excludes.
 type ExcludedCounts map[series.StreamID]uint64
 
-// getUpperBound returns an upper bound of the number of points of q that are excluded.
-func (c ExcludedCounts) getUpperBound(q *Quantity) (count uint64) {
+// GetUpperBound returns an upper bound of the number of points of q that are excluded.
+func (c ExcludedCounts) GetUpperBound(q *Quantity) (count uint64) {
 	for _, status := range listStatusStreams(q) {
 		count += c[status.ID]
 	}
@@ -53,7 +53,7 @@ func (r Reader) CountExcluded(ctx context.Context, quantities []*Quantity, inter
 }
 
 func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, interval series.Interval) (ExcludedCounts, error) {
-	grid := coverInterval(interval)
+	grid := CoverInterval(interval)
 	windows, err := r.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (r Reader) countExcludedInWindows(ctx context.Context, statusID series.Stre
 }
 
 func (r Reader) countExcludedInInterval(ctx context.Context, statusID series.StreamID, interval series.Interval) (uint64, error) {
-	grid := coverInterval(interval)
+	grid := CoverInterval(interval)
 	windows, err := r.Source.Windows(ctx, statusID, grid.Interval, grid.Width)
 	if err != nil {
 		return 0, err

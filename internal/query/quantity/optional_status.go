@@ -1,0 +1,152 @@
+package quantity
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/platform/statusname"
+	"github.com/phasordb/phasordb/series"
+)
+
+// minListedCount is the number of streams from which one listing is cheaper than a lookup of each possible status stream.
+const minListedCount = 64
+
+// Catalog is a Source that can list streams.
+type Catalog interface {
+	Source
+	FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, _ error)
+}
+
+// FindOptionalStatusStreams is FindStatusStreams for stored streams in a query that does not refuse them.
+// It returns a warning for each stream whose tags name a missing status stream.
+func FindOptionalStatusStreams(ctx context.Context, catalog Catalog, stored []*Quantity) (warnings []series.Warning, _ error) {
+	inputs := make([]*input, len(stored))
+	for index, q := range stored {
+		inputs[index] = q.inputs[0]
+	}
+	inputs, err := selectInputsNearStatuses(ctx, catalog, inputs)
+	if err == nil {
+		err = assignStatusStreams(ctx, catalog, inputs, refuseDuplicate)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, input := range inputs {
+		if !input.hasStatus() && hasStatusTag(input.stream) {
+			warnings = append(warnings, newUncheckedWarning(input.stream, "the status stream that its tags name does not exist"))
+		}
+		if input.status.ID == input.stream.ID { // Status words are never excluded.
+			input.status = series.Stream{}
+		}
+	}
+	return warnings, nil
+}
+
+func hasStatusTag(stream series.Stream) bool {
+	tag := stream.Tags["status_stream"]
+	return tag != statusname.None && (tag != "" || hasStatusColumn(stream))
+}
+
+func newUncheckedWarning(stream series.Stream, reason string) series.Warning {
+	message := fmt.Sprintf("the result may include flagged samples of %s: %s; set its tag status_stream to a name or to none", stream.Name, reason)
+	return series.Warning{Code: series.WarningFlaggedSamples, Name: stream.Name, Message: message}
+}
+
+// selectInputsNearStatuses removes inputs that cannot have a status stream, because none is beside, above or below their names.
+func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*input) ([]*input, error) {
+	if len(inputs) < minListedCount {
+		return inputs, nil
+	}
+	prefix := inputs[0].stream.Name
+	for _, input := range inputs {
+		for prefix != "" && !(strings.HasSuffix(prefix, "/") && strings.HasPrefix(input.stream.Name, prefix)) {
+			prefix, _ = path.Split(strings.TrimSuffix(prefix, "/"))
+		}
+	}
+	above := &input{stream: series.Named(prefix + "channel")}
+	if err := assignStatusStreams(ctx, catalog, []*input{above}, refuseDuplicate); err != nil || above.hasStatus() || above.parentStatus.Name != "" {
+		return inputs, err
+	}
+	listed, matchCount, err := catalog.FindStreams(ctx, series.StreamFilter{Prefix: prefix, Contains: "/stat"}, 2*len(inputs))
+	if err != nil || matchCount > len(listed) {
+		return inputs, err
+	}
+	hasStatusBelow := map[string]bool{}
+	for _, stream := range listed {
+		if index := strings.LastIndex(stream.Name, "/"); index >= 0 && strings.HasPrefix(strings.ToLower(stream.Name[index:]), "/stat") {
+			hasStatusBelow[stream.Name[:index]] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool {
+		for name := i.stream.Name; len(hasStatusBelow) > 0 && name != ""; name = name[:max(strings.LastIndex(name, "/"), 0)] {
+			if hasStatusBelow[name] {
+				return false
+			}
+		}
+		return !hasStatusTag(i.stream)
+	}), nil
+}
+
+// HasStatusStream reports whether the samples of an input of q can be excluded.
+func (q *Quantity) HasStatusStream() bool { return slices.ContainsFunc(q.inputs, (*input).hasStatus) }
+
+// DismissParentStatuses follows FindOptionalStatusStreams. In place of the refusal of CountExcluded,
+// it returns a warning for each stream whose name does not show whether the flags of another in interval apply to it.
+func (r Reader) DismissParentStatuses(ctx context.Context, stored []*Quantity, interval series.Interval) (warnings []series.Warning, _ error) {
+	counts, err := r.countExcludedWords(ctx, listParentStatusIDs(stored), interval)
+	for _, q := range stored {
+		input := q.inputs[0]
+		if counts[input.parentStatus.ID] > 0 {
+			warnings = append(warnings, newUncheckedWarning(input.stream, input.parentStatus.Name+" flags samples, and may be its status stream"))
+		}
+		input.parentStatus = series.Stream{}
+	}
+	return warnings, err
+}
+
+// FindExcludedPoints reports for each of points, which belong to stored and can be nil, whether its status word excludes it.
+// The result lacks the index of a point without a status word at its time.
+func (r Reader) FindExcludedPoints(ctx context.Context, stored []*Quantity, points []*series.Point) (map[int]bool, error) {
+	indexesByTime := map[int64][]int{}
+	for index, point := range points {
+		if point != nil && stored[index].HasStatusStream() {
+			indexesByTime[point.Time] = append(indexesByTime[point.Time], index)
+		}
+	}
+	words := make([][]series.Window, len(points))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentScans)
+	for pointTime, indexes := range indexesByTime {
+		group.Go(func() error {
+			var ids []series.StreamID
+			positions := map[series.StreamID]int{}
+			for _, index := range indexes {
+				id := stored[index].inputs[0].status.ID
+				if _, isListed := positions[id]; !isListed {
+					positions[id], ids = len(ids), append(ids, id)
+				}
+			}
+			windows, err := r.Source.WindowsMany(groupContext, ids, series.Interval{Start: pointTime, End: pointTime + 1}, 1)
+			if err != nil {
+				return err
+			}
+			for _, index := range indexes {
+				words[index] = windows[positions[stored[index].inputs[0].status.ID]]
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	results := map[int]bool{}
+	for index, windows := range words {
+		if len(windows) > 0 {
+			results[index] = isExcluded(windows[0].Min, r.StatusMask)
+		}
+	}
+	return results, err
+}

@@ -1,0 +1,192 @@
+package quantity
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// maxScannedPoints is the size of a window up to which reading its points is faster than dividing it.
+	maxScannedPoints = 32 << 10
+	// From minMatchedPoints, equal counts of samples and of status words in a window are taken to mean equal times.
+	minMatchedPoints = 64
+	// maxStatusWindowRatio bounds the summaries of a status stream for each window of a sparser stream.
+	maxStatusWindowRatio = 4
+)
+
+// FilteredWindow is a window without its excluded samples. If it has no others, its counts are 0.
+type FilteredWindow struct {
+	series.Window
+	// Stored includes the excluded samples.
+	Stored        series.Window
+	ExcludedCount uint64
+}
+
+// KeepWindows returns windows from which no sample is excluded.
+func KeepWindows(windows []series.Window) []FilteredWindow {
+	results := make([]FilteredWindow, len(windows))
+	for index, window := range windows {
+		results[index] = FilteredWindow{Window: window, Stored: window}
+	}
+	return results
+}
+
+func countPoints(window series.Window) uint64 { return window.Count + window.NonFinite }
+
+func newEmptyWindow(start int64) series.Window {
+	return series.Window{Start: start, Min: math.NaN(), Mean: math.NaN(), Max: math.NaN(), StdDev: math.NaN()}
+}
+
+// FilterWindows removes the excluded samples from windows, which the owner has computed for stored in grid, with mean.
+// It reads points only where the summaries of the status stream show that they can be excluded.
+func (r Reader) FilterWindows(ctx context.Context, stored *Quantity, grid WindowGrid, mean Mean, windows []series.Window) ([]FilteredWindow, error) {
+	filter := windowFilter{reader: r, stored: stored}
+	if mean != MeanArithmetic {
+		filter.fullTurn = stored.getFullTurn()
+	}
+	filtered, err := filter.filterWindows(ctx, grid, windows, selectScanCount(ctx))
+	if err != nil {
+		return nil, err
+	}
+	results := make([]FilteredWindow, len(windows))
+	for index, window := range filtered { // Points can arrive between the requests.
+		results[index] = FilteredWindow{window, windows[index], countPoints(windows[index]) - min(countPoints(window), countPoints(windows[index]))}
+	}
+	return results, nil
+}
+
+type windowFilter struct {
+	reader Reader
+	stored *Quantity
+	// fullTurn is 0 for arithmetic means.
+	fullTurn float64
+}
+
+// filterWindows returns one element for each of windows.
+func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, windows []series.Window, scanCount int) ([]series.Window, error) {
+	source := f.stored.inputs[0]
+	if len(windows) == 0 || !source.getColumnKey().isFiltered {
+		return windows, nil
+	}
+	statusGrid := WindowGrid{Interval: grid.coverWindows(windows), Width: grid.Width}
+	slotCount := uint64(windows[len(windows)-1].Start-windows[0].Start) / uint64(grid.Width)
+	statusGrid.Width *= time.Duration(slotCount/uint64(maxStatusWindowRatio*len(windows)) + 1)
+	statuses, err := f.reader.Source.Windows(ctx, source.status.ID, statusGrid.Interval, statusGrid.Width)
+	if err != nil {
+		return nil, err
+	}
+	results := slices.Clone(windows)
+	group, groupContext := errgroup.WithContext(budget.WithShortage(ctx))
+	group.SetLimit(scanCount)
+	var scanned []*series.Window
+	for index := range results {
+		window := &results[index]
+		statusStart := statusGrid.findWindow(window.Start).Start
+		for len(statuses) > 0 && statuses[0].Start < statusStart {
+			statuses = statuses[1:]
+		}
+		if len(statuses) == 0 || statuses[0].Start > statusStart {
+			continue
+		}
+		switch excludesAny, excludesAll := f.reader.classifyStatuses(statuses[0]); {
+		case !excludesAny:
+		case excludesAll && statusGrid.Width == grid.Width && countPoints(statuses[0]) == countPoints(*window) && countPoints(*window) >= minMatchedPoints:
+			*window = newEmptyWindow(window.Start)
+		case countPoints(*window) <= maxScannedPoints:
+			scanned = append(scanned, window)
+		default:
+			group.Go(func() error { return f.divideWindow(groupContext, grid, window) })
+		}
+	}
+	for chunk := range slices.Chunk(scanned, max(len(scanned)/scanCount+1, NominalWindowCount)) {
+		group.Go(func() error { return f.scanWindows(groupContext, grid, chunk) })
+	}
+	return results, group.Wait()
+}
+
+// classifyStatuses reports whether some of the status words that window summarizes can be excluded, and whether all are.
+// It assumes that the words between two integers are integers.
+func (r Reader) classifyStatuses(window series.Window) (excludesAny, excludesAll bool) {
+	if window.Count == 0 {
+		return true, true
+	}
+	width := r.getBandWidth()
+	if !isStatusWord(window.Min) || !isStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
+		return true, window.Min == window.Max
+	}
+	excludesAny, excludesAll = window.NonFinite > 0, true
+	for word := math.Floor(window.Min/width) * width; word <= window.Max; word += width {
+		excludesAny = excludesAny || isExcluded(word, r.StatusMask)
+		excludesAll = excludesAll && isExcluded(word, r.StatusMask)
+	}
+	return excludesAny, excludesAll
+}
+
+// scanWindows replaces each of windows, which are in time order, by the statistics of its points.
+func (f windowFilter) scanWindows(ctx context.Context, grid WindowGrid, windows []*series.Window) error {
+	intervals := make([]series.Interval, len(windows))
+	for index, window := range windows {
+		intervals[index] = grid.findWindow(window.Start)
+	}
+	state := &windowAggregator{grid: grid, fullTurn: f.fullTurn}
+	err := f.reader.visitIntervals(ctx, f.stored, intervals, func(_ int, points series.Points) { state.addPoints(points) })
+	results := state.takeResults(true)
+	for _, window := range windows {
+		if len(results) > 0 && results[0].Start == window.Start {
+			*window, results = results[0], results[1:]
+		} else {
+			*window = newEmptyWindow(window.Start)
+		}
+	}
+	return err
+}
+
+// divideWindow replaces window by the combination of its filtered parts.
+func (f windowFilter) divideWindow(ctx context.Context, grid WindowGrid, window *series.Window) error {
+	partGrid := divideInterval(grid.findWindow(window.Start))
+	parts, err := f.reader.Source.Windows(ctx, f.stored.Stream.ID, partGrid.Interval, partGrid.Width)
+	if err == nil {
+		parts, err = windowFilter{reader: f.reader, stored: f.stored}.filterWindows(ctx, partGrid, parts, 1)
+	}
+	if err != nil {
+		return err
+	}
+	merged := mergeWindows(window.Start, parts)
+	if angle.MayContainWrap(merged, f.fullTurn) { // A circular mean needs every point, so it has the owner's limit.
+		if !math.IsNaN(window.Mean) {
+			return f.scanWindows(ctx, grid, []*series.Window{window})
+		}
+		merged.Mean, merged.StdDev = math.NaN(), math.NaN()
+	}
+	*window = merged
+	return nil
+}
+
+// mergeWindows returns the arithmetic statistics of the points of all parts.
+func mergeWindows(start int64, parts []series.Window) series.Window {
+	merged := newEmptyWindow(start)
+	for _, part := range parts {
+		merged.NonFinite += part.NonFinite
+		switch merged.Count += part.Count; {
+		case part.Count == 0:
+		case merged.Count == part.Count:
+			merged.Min, merged.Mean, merged.Max, merged.StdDev = part.Min, part.Mean, part.Max, part.StdDev
+		default: // No intermediate result exceeds the largest value.
+			fraction := float64(part.Count) / float64(merged.Count)
+			partWeight, otherWeight := math.Sqrt(fraction), math.Sqrt(1-fraction)
+			within := math.Hypot(otherWeight*merged.StdDev, partWeight*part.StdDev)
+			merged.StdDev = math.Hypot(within, partWeight*otherWeight*part.Mean-partWeight*otherWeight*merged.Mean)
+			merged.Min, merged.Max = min(merged.Min, part.Min), max(merged.Max, part.Max)
+			merged.Mean = min(max((1-fraction)*merged.Mean+fraction*part.Mean, merged.Min), merged.Max)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,104 @@
+package quantity
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// frameSource has a value and a status word at each nanosecond from 0. It counts the frames that its joins read.
+type frameSource struct {
+	Source
+	columns   map[series.StreamID][]float64
+	readCount *atomic.Int64
+}
+
+func (s frameSource) Join(_ context.Context, ids []series.StreamID, interval series.Interval, _ time.Duration) iter.Seq2[series.Rows, error] {
+	var rows series.Rows
+	start, end := max(interval.Start, 0), min(interval.End, int64(len(s.columns[ids[0]])))
+	for frameTime := start; frameTime < end; frameTime++ {
+		rows.Times = append(rows.Times, frameTime)
+	}
+	for _, id := range ids {
+		rows.Columns = append(rows.Columns, series.Cells{Values: slices.Clone(s.columns[id][start:end]), Present: slices.Repeat([]bool{true}, len(rows.Times))})
+	}
+	s.readCount.Add(end - start)
+	return func(yield func(series.Rows, error) bool) { yield(rows, nil) }
+}
+
+func (s frameSource) Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) (windows []series.Window, _ error) {
+	s.readCount = new(atomic.Int64)
+	for part, err := range (Reader{Source: s}).ScanWindows(ctx, FromStream(series.Stream{ID: id}), WindowGrid{interval, width}, MeanArithmetic) {
+		if err != nil {
+			return nil, err
+		}
+		windows = append(windows, part...)
+	}
+	return windows, nil
+}
+
+func formatWindow(window series.Window) string {
+	return fmt.Sprintf("%d %d %d %.6f", window.Start, window.Count, window.NonFinite, []float64{window.Min, window.Mean, window.Max, window.StdDev})
+}
+
+// filterFrames compares FilterWindows with a scan of every point, and returns the number of frames that it has read.
+func filterFrames(t *testing.T, unit string, values, statuses []float64, width time.Duration) int64 {
+	stored := FromStream(series.Stream{ID: series.IDFromName("V"), Tags: map[string]string{"unit": unit}})
+	stored.inputs[0].status = series.Named("status")
+	source := frameSource{columns: map[series.StreamID][]float64{stored.Stream.ID: values, series.IDFromName("status"): statuses}, readCount: new(atomic.Int64)}
+	reader, grid := Reader{Source: source, StatusMask: BadStatusMask}, WindowGrid{series.Interval{Start: -7, End: int64(len(values))}, width}
+	expected := collectResults(t, reader.ScanWindows(t.Context(), stored, grid, MeanAuto))
+	windows := collectResults(t, Reader{Source: source}.ScanWindows(t.Context(), stored, grid, MeanAuto))
+	source.readCount.Store(0)
+	actual, err := reader.FilterWindows(t.Context(), stored, grid, MeanAuto, windows)
+	require.NoError(t, err)
+	var excludedCount uint64
+	for _, window := range actual {
+		if excludedCount += window.ExcludedCount; countPoints(window.Window) > 0 {
+			require.Equal(t, formatWindow(expected[0]), formatWindow(window.Window))
+			expected = expected[1:]
+		}
+	}
+	require.Empty(t, expected)
+	require.Len(t, slices.DeleteFunc(slices.Clone(statuses), func(word float64) bool { return !isExcluded(word, BadStatusMask) }), int(excludedCount))
+	return source.readCount.Load()
+}
+
+func TestFilteredWindows(t *testing.T) {
+	const frameCount = 200_000
+	t.Run("EqualAFullScan", func(t *testing.T) {
+		for seed := range uint64(12) {
+			random, values, statuses := rand.New(rand.NewPCG(seed, 2)), make([]float64, frameCount), make([]float64, frameCount)
+			speed := chooseOne(random, 1e-4, 1e-2)
+			for frame := range values {
+				values[frame], statuses[frame] = math.Remainder(100+speed*float64(frame)+random.NormFloat64(), 360), float64(random.IntN(2)*0x800)
+			}
+			for range 4 {
+				start, word := random.IntN(frameCount), chooseOne(random, 0x8000, 0x2000, -1, math.NaN())
+				for frame, end := start, start+chooseOne(random, 1, 100, 45_000); frame < min(end, frameCount); frame++ {
+					statuses[frame] = word
+				}
+				values[start], values[random.IntN(frameCount)] = 0, math.NaN()
+			}
+			filterFrames(t, chooseOne(random, "V", "deg"), values, statuses, chooseOne[time.Duration](random, 1000, 35_000, 1e9))
+		}
+	})
+	t.Run("ReadOnlyNearTheEdgesOfFlags", func(t *testing.T) {
+		statuses := make([]float64, frameCount)
+		for frame := 10_000; frame < 90_000; frame++ {
+			statuses[frame] = 0x8000
+		}
+		values := slices.Repeat([]float64{60}, frameCount)
+		require.LessOrEqual(t, filterFrames(t, "Hz", values, statuses, 40_000), int64(20_000))
+	})
+}
