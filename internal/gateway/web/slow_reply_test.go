@@ -79,6 +79,26 @@ func TestPageDuringASlowReply(t *testing.T) {
 		page.resumeRequests()
 		page.waitForText(".readout", "100 points")
 	})
+	t.Run("ShowsTheWaitForAnEvent", func(t *testing.T) {
+		page := openTab(t, emptyViewURL)
+		page.waitForText("#no-points", "No points")
+		page.waitForValue(isWaitVisible, "false")
+		page.delayRequests("earliest")
+		page.click(".show-event")
+		page.waitForValue(isWaitVisible, "true")
+		page.resumeRequests()
+		page.waitForText("#event-description", "12:27:30")
+		page.waitForValue(isWaitVisible, "false")
+	})
+	t.Run("ShowsTheWaitForASearch", func(t *testing.T) {
+		page := openTab(t, pageURL)
+		page.waitForText("#search-summary", "^1 stream$")
+		page.delayRequests("streams")
+		page.enterText("#search", "unknown")
+		page.waitForText("#search-summary", "^Searching")
+		page.resumeRequests()
+		page.waitForText("#search-summary", "^0 streams$")
+	})
 	for _, label := range []string{"Next event", "Next point", "All"} {
 		t.Run("KeepsAViewThatWasChosenAfter "+label, func(t *testing.T) {
 			page := openTab(t, emptyViewURL)

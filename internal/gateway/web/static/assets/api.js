@@ -9,6 +9,29 @@
 import { synchronizeClock } from "./clock.js";
 
 const TOKEN_KEY = "phasordb-token";
+// A browser opens six connections to a server. Queries can wait for a minute in an outage, so they leave some for the status.
+const MAX_QUERY_COUNT = 4;
+
+let queryCount = 0;
+/** @type {(() => void)[]} */
+const waitingQueries = [];
+
+/**
+ * Runs send when fewer than MAX_QUERY_COUNT queries are in progress.
+ * @template T
+ * @param {() => Promise<T>} send
+ */
+async function runQuery(send) {
+  if (queryCount < MAX_QUERY_COUNT) queryCount++;
+  else await new Promise((resolve) => waitingQueries.push(() => resolve(undefined)));
+  try {
+    return await send();
+  } finally {
+    const startNext = waitingQueries.shift();
+    if (startNext) startNext();
+    else queryCount--;
+  }
+}
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
 
@@ -69,7 +92,7 @@ export async function fetchResponse(path, parameters, signal) {
   // The server's message for a missing token names an HTTP header and a command-line flag.
   const isSignedOut = reply.code === "unauthorized" && !getToken();
   // The page has no controls for the parameters that this advice names.
-  const message = reply.message.replace(/; pass a larger tolerance.*/, ". The command phasordb export --rate can resample them.");
+  const message = reply.message.replace(/; pass a tolerance.*/, ". The command phasordb export --tolerance can pair them.");
   throw new ApiError(reply.code, isSignedOut ? "Choose Token to sign in." : message, reply.retryable);
 }
 
@@ -92,8 +115,11 @@ export async function fetchBlob(path, parameters, signal) {
  * @param {AbortSignal} [signal]
  */
 export async function fetchJson(path, parameters, signal) {
-  const response = await fetchResponse(path, parameters, signal);
-  const text = await response.text().catch(throwNoReply);
+  const send = async () => {
+    const response = await fetchResponse(path, parameters, signal);
+    return { response, text: await response.text().catch(throwNoReply) };
+  };
+  const { response, text } = await (path === "status" ? send() : runQuery(send));
   signal?.throwIfAborted();
   // The pattern cannot match inside a string, where every quote is escaped.
   const reply = JSON.parse(text.replace(/"(?:times?|width)":(?:\[[^\]]*\]|-?\d+)/g, (member) => member.replace(/-?\d+/g, '"$&"')));

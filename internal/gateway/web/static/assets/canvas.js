@@ -3,12 +3,15 @@
 
 /** @import {Interval} from "./time.js" */
 /** @import {Sample, Trace} from "./trace.js" */
+import { getThemeColor } from "./dom.js";
 import { areOverlapping, getCenter, splitAtGaps } from "./trace.js";
 
 const LINE_WIDTH_PIXELS = 1.25;
 const OUTLINE_WIDTH_PIXELS = 1;
 const BAND_OPACITY = 0.25;
 const OUTLINE_OPACITY = 0.6;
+const FLAG_OPACITY = 0.25;
+const MIN_FLAG_WIDTH_PIXELS = 2;
 const POINT_RADIUS_PIXELS = 2.5;
 const SHORT_RUN_RADIUS_PIXELS = 1.5;
 const EXTREME_RADIUS_PIXELS = 1;
@@ -41,7 +44,7 @@ export function projectSample(plot, view, sample) {
 }
 
 /**
- * Draws all bands, then all lines, then all markers, so that no band or line covers an extreme.
+ * Draws the flagged intervals, then all bands, then all lines, then all markers, so that no band or line covers an extreme.
  * @param {uPlot} plot
  * @param {Interval} view
  * @param {{trace: Trace, color: string}[]} lines
@@ -63,10 +66,37 @@ export function drawTraces(plot, view, lines) {
   context.rect(-POINT_RADIUS_PIXELS, 0, width + 2 * POINT_RADIUS_PIXELS, height);
   context.clip();
   context.lineJoin = "bevel";
+  shadeFlaggedSamples(plot, view, lines.map(({ trace }) => trace), height);
   for (const shape of shapes) drawBand(context, shape);
   for (const shape of shapes) drawLine(context, shape);
   for (const shape of shapes) drawMarkers(context, shape, width);
   context.restore();
+}
+
+/**
+ * Shades the times at which any of traces has a bad status word. Consecutive flagged samples form one area.
+ * @type {(plot: uPlot, view: Interval, traces: Trace[], height: number) => void}
+ */
+function shadeFlaggedSamples(plot, view, traces, height) {
+  const context = plot.ctx;
+  /** @param {bigint} time */
+  const projectTime = (time) => plot.valToPos(Number(time - view.start), "x");
+  context.beginPath();
+  for (const { samples, maxDistance } of traces) {
+    samples.forEach((sample, index) => {
+      if (!sample.flaggedCount) return;
+      const next = samples[index + 1];
+      const isContinued = next?.flaggedCount && Number(next.start - sample.start) <= maxDistance;
+      const shaded = { start: sample.start, end: isContinued ? next.end : sample.end };
+      if (!areOverlapping(shaded, view)) return;
+      const left = projectTime(shaded.start) - MIN_FLAG_WIDTH_PIXELS / 2;
+      context.rect(left, 0, projectTime(shaded.end) + MIN_FLAG_WIDTH_PIXELS / 2 - left, height);
+    });
+  }
+  context.fillStyle = getThemeColor("--warning");
+  context.globalAlpha = FLAG_OPACITY;
+  context.fill();
+  context.globalAlpha = 1;
 }
 
 /**

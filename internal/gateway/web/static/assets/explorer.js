@@ -8,13 +8,13 @@ import { createElement, getElement, getInput, setMessage } from "./dom.js";
 import { exportView } from "./export.js";
 import { findMinimumTime, findNextEvent } from "./locate.js";
 import { Panel } from "./panel.js";
-import { MAX_STREAM_COUNT, createLiveView, decodeState, encodeState } from "./permalink.js";
+import { MAX_STREAM_COUNT, assignColors, createLiveView, decodeState, encodeState } from "./permalink.js";
 import { describeQuantity } from "./quantities.js";
 import { fetchExtent, fetchTimes, fetchTraces, listIds } from "./queries.js";
 import { StreamSearch } from "./search.js";
 import { listAngleDifferences, listSuggestions } from "./suggestions.js";
 import { SECOND, createInterval, formatDuration, formatTime, getSpan, parseDuration, parseTime, selectFraction } from "./time.js";
-import { summarizeTrace } from "./trace.js";
+import { countStoredPoints, summarizeTrace } from "./trace.js";
 
 const PRESETS = ["10s", "5m", "1h", "1d", "1y"];
 const COLORS = ["#2f6fed", "#e8730c", "#12996b", "#d6336c", "#8b5cf6", "#0e9fb8", "#b08a00", "#7a8699",
@@ -34,11 +34,9 @@ class SupersededError extends Error {}
 
 export class Explorer {
   /** @type {State} */
-  #state = { streams: [], isSeparated: false, ...createLiveView() };
+  #state = { streams: [], colorIndexes: new Map(), isSeparated: false, showsFlagged: false, ...createLiveView() };
   /** @type {Map<string, Trace>} By stream ID. They can belong to an earlier view. */
   #traces = new Map();
-  /** @type {Map<string, string>} By stream ID. */
-  #colors = new Map();
   /** @type {Panel[]} */
   #panels = [];
   #search = new StreamSearch((stream) => this.#toggleStream(stream));
@@ -48,11 +46,13 @@ export class Explorer {
   #isLocationPending = true;
   /** The URL's fragment at the last update or load. It differs between a navigation and its hashchange event. */
   #knownFragment = "";
-  /** Increases whenever the user chooses a view, or starts a search for one. */
-  #viewGeneration = 0;
+  /** Cancels the opening of a link or the search for a view, when the user chooses another view. */
+  #viewSearch = new AbortController();
+  #pendingActionCount = 0;
   /** The failure of the user's last action. */
   #actionError = "";
   #loadError = "";
+  #loadWarning = "";
   /** @type {{streamId: string, time: bigint, description: string} | undefined} The event for which the view was chosen. */
   #event;
 
@@ -67,6 +67,7 @@ export class Explorer {
       "previous-point": () => this.#showNearestPoint("backward"),
       "next-point": () => this.#showNearestPoint("forward"),
       "separate": () => this.#update({ isSeparated: !this.#state.isSeparated }),
+      "show-flagged": () => this.#update({ showsFlagged: !this.#state.showsFlagged }),
       "compare-angles": () => this.#addQuantity(listAngleDifferences(this.#state.streams)[0]),
       "copy-link": () => this.#copyLink(),
       "export-button": () => exportView(this.#state, this.#isViewLoaded() ? this.#countPoints() : undefined),
@@ -92,22 +93,43 @@ export class Explorer {
   async openLocation() {
     const fragment = location.hash;
     this.#isLocationPending = true;
-    this.#viewGeneration++;
-    this.#request.abort();
+    this.cancelRequests();
+    const { signal } = this.#viewSearch;
     getElement("explorer").ariaBusy = "true";
     this.#render();
     try {
-      const { hasView, unknownNames, ...state } = await decodeState(fragment, this.#state.streams);
-      if (fragment !== location.hash) return;
+      const { hasView, problems, ...state } = await decodeState(fragment, this.#state.streams, signal);
+      if (signal.aborted || fragment !== location.hash) return;
       this.#update(state, true);
-      if (unknownNames.length) this.#showActionError(`These streams do not exist: ${unknownNames.join(", ")}`);
+      if (problems.length) this.#showActionError(problems.join(" "));
       else if (!hasView) await this.#runAction(() => this.#revealData());
     } catch (error) {
-      if (fragment !== location.hash) return;
+      if (signal.aborted || fragment !== location.hash) return;
       getElement("explorer").ariaBusy = "false";
       this.#showActionError(describeError(error));
       if (isRetryable(error)) setTimeout(() => fragment === location.hash && this.openLocation(), RETRY_DELAY_MS);
     }
+  }
+
+  /** Frees the connections of all queries, which can otherwise wait for a minute. */
+  cancelRequests() {
+    this.#request.abort();
+    this.#cancelViewSearch();
+  }
+
+  #cancelViewSearch() {
+    this.#viewSearch.abort();
+    this.#viewSearch = new AbortController();
+  }
+
+  /**
+   * Returns the result of an action's query, and shows the wait for it.
+   * @template T
+   * @param {Promise<T>} query
+   */
+  #showWait(query) {
+    getElement("explorer").classList.toggle("searching", ++this.#pendingActionCount > 0);
+    return query.finally(() => getElement("explorer").classList.toggle("searching", --this.#pendingActionCount > 0));
   }
 
   /** @param {() => unknown} action */
@@ -123,12 +145,13 @@ export class Explorer {
   /**
    * Returns the result of search, which determines the next view, unless the user has chosen another one meanwhile.
    * @template T
-   * @param {Promise<T>} search
+   * @param {(signal: AbortSignal) => Promise<T>} search
    */
   #awaitViewSearch(search) {
-    const generation = ++this.#viewGeneration;
-    return search.finally(() => {
-      if (generation !== this.#viewGeneration || getElement("explorer").hidden) throw new SupersededError();
+    this.#cancelViewSearch();
+    const { signal } = this.#viewSearch;
+    return this.#showWait(search(signal)).finally(() => {
+      if (signal.aborted) throw new SupersededError();
     });
   }
 
@@ -143,12 +166,13 @@ export class Explorer {
    * @param {boolean} replacesHistoryEntry
    */
   #update(change, replacesHistoryEntry = false) {
-    const describeLayout = () => [this.#state.isSeparated, ...listIds(this.#state.streams)].join();
+    const describeLayout = () => [this.#state.isSeparated, ...this.#state.colorIndexes].join();
     const previousLayout = describeLayout();
     this.#state = { ...this.#state, ...change };
+    this.#state.colorIndexes = assignColors(this.#state.streams, this.#state.colorIndexes);
     if (change.view) {
       this.#event = undefined;
-      this.#viewGeneration++;
+      this.#cancelViewSearch();
     }
     setMessage("export-warning", "");
     this.#actionError = "";
@@ -194,7 +218,7 @@ export class Explorer {
 
   /** @param {string} expression */
   async #addQuantity(expression) {
-    const quantity = await describeQuantity(expression);
+    const quantity = await this.#showWait(describeQuantity(expression));
     if (!listIds(this.#state.streams).includes(quantity.id)) this.#toggleStream(quantity);
   }
 
@@ -202,14 +226,14 @@ export class Explorer {
   async #revealData() {
     const { streams, view, isLive } = this.#state;
     if (!isLive || streams.length === 0) return;
-    const times = await this.#awaitViewSearch(fetchTimes("nearest", streams, { time: view.end, direction: "closest" }));
+    const times = await this.#awaitViewSearch((signal) => fetchTimes("nearest", streams, { time: view.end, direction: "closest" }, signal));
     const isNear = times.some((time) => time >= view.start && time < view.end + getSpan(view));
     if (times.length > 0 && !isNear && this.#state.isLive) await this.#showAll(streams, true);
   }
 
   /** @param {Stream[]} streams */
   async #showAll(streams, replacesHistoryEntry = false) {
-    const { start: first, end } = await this.#awaitViewSearch(fetchExtent(streams));
+    const { start: first, end } = await this.#awaitViewSearch((signal) => fetchExtent(streams, signal));
     const last = end - 1n;
     const margin = first === last ? SECOND : (last - first) / 100n + 1n;
     this.#update({ view: createInterval(first - margin, last + margin), isLive: false }, replacesHistoryEntry);
@@ -222,7 +246,7 @@ export class Explorer {
   async #showNextEvent(stream) {
     const previous = this.#event;
     const start = previous?.streamId === stream.id ? previous.time + MIN_EVENT_DISTANCE : this.#state.view.start;
-    const event = await this.#awaitViewSearch(findNextEvent(stream, start));
+    const event = await this.#awaitViewSearch((signal) => findNextEvent(stream, start, signal));
     if (!listIds(this.#state.streams).includes(stream.id)) return;
     this.#update({ view: createInterval(event.time - SPAN_BEFORE_EVENT, event.time + SPAN_AFTER_EVENT), isLive: false });
     this.#event = { ...event, streamId: stream.id };
@@ -233,7 +257,7 @@ export class Explorer {
   async #showNearestPoint(direction) {
     const { streams, view } = this.#state;
     const isForward = direction === "forward";
-    const times = await this.#awaitViewSearch(fetchTimes("nearest", streams, { time: isForward ? view.end : view.start, direction }));
+    const times = await this.#awaitViewSearch((signal) => fetchTimes("nearest", streams, { time: isForward ? view.end : view.start, direction }, signal));
     const time = times.at(isForward ? 0 : -1);
     if (time === undefined) throw new Error(`There is no ${isForward ? "later" : "earlier"} point.`);
     const start = time - getSpan(view) / 2n;
@@ -250,16 +274,11 @@ export class Explorer {
   }
 
   #rebuildPanels() {
-    const { streams, isSeparated } = this.#state;
+    const { streams, colorIndexes, isSeparated } = this.#state;
     const ids = listIds(streams);
     this.#search.setSelection(ids);
     this.#traces = new Map([...this.#traces].filter(([id]) => ids.includes(id)));
-    this.#colors = new Map([...this.#colors].filter(([id]) => ids.includes(id)));
-    const lines = streams.map((stream) => {
-      const color = this.#colors.get(stream.id) ?? COLORS.filter((color) => ![...this.#colors.values()].includes(color))[0];
-      this.#colors.set(stream.id, color);
-      return { stream, color };
-    });
+    const lines = streams.map((stream) => ({ stream, color: COLORS[colorIndexes.get(stream.id) ?? 0] }));
     getElement("compare-angles").hidden = listAngleDifferences(streams).length === 0;
     getElement("quantities").replaceChildren(...listSuggestions(streams).map((value) => createElement("option", { value })));
     for (const panel of this.#panels) panel.destroy();
@@ -291,13 +310,14 @@ export class Explorer {
     this.#knownFragment = location.hash;
 
     const { signal } = (this.#request = new AbortController());
-    const { streams, isLive } = this.#state;
+    const { streams, isLive, showsFlagged } = this.#state;
     const { view } = isLive ? createLiveView(getSpan(this.#state.view)) : this.#state;
     let delayMs = isLive ? LIVE_DELAY_MS : 0;
     element.ariaBusy = "true";
     try {
-      const { traces, failures } = await fetchTraces(streams, view, getElement("panels").clientWidth, signal);
+      const { traces, warning, failures } = await fetchTraces(streams, view, getElement("panels").clientWidth, showsFlagged, signal);
       this.#traces = traces;
+      this.#loadWarning = warning;
       this.#state = { ...this.#state, view };
       this.#loadError = failures.map(describeError).join(" ");
       if (failures.some(isRetryable)) delayMs = RETRY_DELAY_MS;
@@ -329,14 +349,17 @@ export class Explorer {
   }
 
   #countPoints() {
-    return [...this.#traces.values()].reduce((sum, trace) => sum + summarizeTrace(trace, this.#state.view).count, 0);
+    return [...this.#traces.values()].reduce((sum, trace) => sum + countStoredPoints(trace, this.#state.view), 0);
   }
 
   #render() {
-    const { streams, view, isLive, isSeparated } = this.#state;
+    const { streams, view, isLive, isSeparated, showsFlagged } = this.#state;
     for (const panel of this.#panels) panel.draw(view, this.#traces);
     setMessage("explorer-error", this.#actionError || this.#loadError);
     setMessage("event-description", this.#event?.description ?? "");
+    setMessage("plot-warning", this.#loadWarning);
+    getElement("show-flagged").ariaPressed = String(showsFlagged);
+    getElement("show-flagged").hidden = !showsFlagged && ![...this.#traces.values()].some((trace) => summarizeTrace(trace, view).flaggedCount > 0);
     getElement("live").ariaPressed = String(isLive);
     getElement("separate").ariaPressed = String(isSeparated);
     getElement("export-button").toggleAttribute("disabled", streams.length === 0 || this.#isLocationPending);

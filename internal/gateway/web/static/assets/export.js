@@ -33,7 +33,7 @@ export async function exportView({ streams, view }, loadedCount) {
   const parameters = { ...createPointQuery(streams, view), apply_to: streams.some(isQuantity) ? "quantities" : [], format };
   try {
     const { href, warning } = await prepareDownload(parameters, pointCount);
-    setMessage("export-warning", warning && `Warnings about the exported quantities: ${warning}`);
+    setMessage("export-warning", warning && `Warnings about the export: ${warning}`);
     createElement("a", { href, download: `phasordb.${format === "comtrade" ? "cff" : format}` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   } catch (error) {

@@ -14,6 +14,12 @@ function formatExtremes(minimum, maximum, minimumTime) {
   return `min ${formatValue(minimum)}${suffix}${SEPARATOR}max ${formatValue(maximum)}`;
 }
 
+/** @type {(trace: Trace, count: number, flaggedCount: number) => string} */
+function formatPoints(trace, count, flaggedCount) {
+  const flags = `, ${trace.showsFlagged ? "including" : "without"} ${formatCount(flaggedCount, "flagged sample")}`;
+  return formatCount(count, "point") + (flaggedCount ? flags : "");
+}
+
 /**
  * Describes exactly the points in view. A trace that was loaded for another view cannot do that.
  * @param {Trace} trace
@@ -21,9 +27,8 @@ function formatExtremes(minimum, maximum, minimumTime) {
  */
 export function describeView(trace, view) {
   if (trace.view.start !== view.start || trace.view.end !== view.end) return "…";
-  const { count, minimum, maximum } = summarizeTrace(trace, view);
-  const omission = trace.omittedCount ? `, without ${formatCount(trace.omittedCount, "flagged sample")}` : "";
-  const total = formatCount(count, "point") + omission;
+  const { count, flaggedCount, minimum, maximum } = summarizeTrace(trace, view);
+  const total = formatPoints(trace, count, trace.omittedCount ?? flaggedCount);
   return minimum <= maximum ? formatExtremes(minimum, maximum, trace.minimumTime) + SEPARATOR + total : total;
 }
 
@@ -34,9 +39,11 @@ export function describeView(trace, view) {
  */
 export function describeSample(trace, sample) {
   if (!sample) return "no point";
-  const { start, count, minimum, mean, maximum } = sample;
-  const parts = trace.width
-    ? [`mean ${formatValue(mean)}`, formatExtremes(minimum, maximum), formatCount(count, "point")]
-    : [Object.is(mean, -0) ? "-0" : String(mean)];
+  const { start, count, flaggedCount, minimum, mean, maximum } = sample;
+  const parts = [];
+  if (count > 0 && trace.width) parts.push(`mean ${formatValue(mean)}`, formatExtremes(minimum, maximum));
+  else if (count > 0) parts.push(Object.is(mean, -0) ? "-0" : String(mean));
+  if (trace.width) parts.push(formatPoints(trace, count, flaggedCount));
+  else if (flaggedCount > 0) parts.push("flagged");
   return [...parts, formatTime(start)].join(SEPARATOR);
 }

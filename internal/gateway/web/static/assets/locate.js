@@ -1,5 +1,4 @@
-// Searches for single points. Each descends through windows, so its cost is logarithmic in the point count,
-// except where it omits flagged samples, which have a bad status word.
+// Searches for single points. Each descends through windows, so its cost is logarithmic in the point count.
 
 /** @import {Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
@@ -7,14 +6,12 @@
 import { fetchJson } from "./api.js";
 import { formatCount, formatValue } from "./format.js";
 import { createPointQuery, isQuantity } from "./quantities.js";
-import { fetchExtent } from "./queries.js";
+import { createFlagParameters, fetchExtent } from "./queries.js";
 import { formatTime, getSpan, intersectIntervals } from "./time.js";
 import { createPointTrace, parseWindows, selectSamples } from "./trace.js";
 
 const WINDOW_COUNT = 1000;
 const MAX_RAW_POINT_COUNT = 2000;
-// Windows that omit flagged samples read every point, so they are requested for at most this many points.
-const MAX_FILTERED_POINT_COUNT = 12_000_000;
 // Points in fewer windows than this, with at least MIN_RECORD_POINT_COUNT in each on average, are separate records.
 const MIN_OCCUPIED_WINDOW_COUNT = 250;
 const MIN_RECORD_POINT_COUNT = 16;
@@ -25,8 +22,8 @@ const SUDDEN_CHANGE_FACTOR = 8;
 const MAX_NOMINAL_DEVIATION = 0.1;
 const VOLTAGE_UNIT_PATTERN = /^(k?V(olts?)? ?(rms)?|pu)$/i;
 
-/** @typedef {Interval & {count?: number}} SearchInterval The count of its points may be unknown. */
-/** @typedef {Stream & {omitsFlagged?: boolean}} SearchedStream omitsFlagged requires a status stream. */
+/** @typedef {Interval & {count?: number, flaggedCount?: number}} SearchInterval The counts of its points may be unknown. */
+/** @typedef {Stream & {showsFlagged?: boolean, signal?: AbortSignal}} SearchedStream The signal cancels its search. */
 
 /** @param {Sample} sample */
 const hasValue = (sample) => Number.isFinite(sample.minimum);
@@ -39,38 +36,32 @@ const countPoints = (samples) => samples.reduce((sum, { count }) => sum + count,
 
 /**
  * Returns the number of samples that a search for excursions omits in interval. It is 0 without a status stream.
- * @param {Stream} stream
+ * @param {SearchedStream} stream
  * @param {Interval} interval
  */
 async function countFlaggedSamples(stream, interval) {
   // No value exceeds this threshold, so the reply has only warnings.
   /** @type {{warnings?: {code: string, count?: number}[]}} */
-  const reply = await fetchJson("excursions", { ...createPointQuery([stream], interval), above: Number.MAX_VALUE });
+  const reply = await fetchJson("excursions", { ...createPointQuery([stream], interval), above: Number.MAX_VALUE }, stream.signal);
   return reply.warnings?.find(({ code }) => code === "bad_status")?.count ?? 0;
 }
 
 /**
  * Returns the windows of interval, or its points if it has few. Samples without a finite value are omitted.
- * With stream.omitsFlagged, so are flagged samples, except from windows of over MAX_FILTERED_POINT_COUNT points in total.
+ * Without stream.showsFlagged, so are those with a bad status word.
  * @param {SearchedStream} stream
  * @param {SearchInterval} interval
- * @param {AbortSignal} [signal]
  */
-async function fetchSamples(stream, { start, end, count = Infinity }, signal) {
+async function fetchSamples(stream, { start, end, count = Infinity, flaggedCount = 0 }) {
   if (start >= end) return [];
   const parameters = createPointQuery([stream], { start, end });
-  // By default, a quantity omits the flagged samples of those of its streams that have a status stream.
-  const needsFilter = stream.omitsFlagged && !isQuantity(stream);
-  const filter = { exclude_status: needsFilter ? "bad" : [] };
-  if (count <= MAX_RAW_POINT_COUNT) {
-    return createPointTrace(await fetchJson("raw", { ...parameters, ...filter }, signal), { start, end }).samples.filter(hasValue);
+  if (count + flaggedCount <= MAX_RAW_POINT_COUNT) {
+    const filter = { exclude_status: flaggedCount > 0 && !stream.showsFlagged ? "bad" : [] };
+    return createPointTrace(await fetchJson("raw", { ...parameters, ...filter }, stream.signal), { start, end }).samples.filter(hasValue);
   }
   const width = (end - start) / BigInt(WINDOW_COUNT) + 1n;
-  const windowQuery = { ...parameters, width, mean: "arithmetic" };
-  let windows = parseWindows(await fetchJson("windows", windowQuery, signal), width);
-  if (needsFilter && countPoints(windows) <= MAX_FILTERED_POINT_COUNT && await countFlaggedSamples(stream, { start, end }) > 0) {
-    windows = parseWindows(await fetchJson("windows", { ...windowQuery, ...filter }, signal), width);
-  }
+  const flagParameters = isQuantity(stream) ? {} : createFlagParameters(stream.showsFlagged);
+  const windows = parseWindows(await fetchJson("windows", { ...parameters, ...flagParameters, width, mean: "arithmetic" }, stream.signal), width);
   return windows.filter(hasValue).map((sample) => (sample.end > end ? { ...sample, end } : sample));
 }
 
@@ -87,8 +78,9 @@ function findLowestSample(samples) {
  * @param {AbortSignal} signal
  */
 export async function findMinimumTime(stream, trace, signal) {
+  const searched = { ...stream, showsFlagged: trace.showsFlagged, signal };
   let lowest = findLowestSample(selectSamples(trace, trace.view).filter(hasValue));
-  while (lowest && !isPoint(lowest)) lowest = findLowestSample(await fetchSamples(stream, lowest, signal));
+  while (lowest && !isPoint(lowest)) lowest = findLowestSample(await fetchSamples(searched, lowest));
   return lowest?.start;
 }
 
@@ -197,12 +189,13 @@ async function fetchRecords(stream, interval) {
  * A flagged sample is not an event.
  * @param {Stream} storedStream
  * @param {bigint} start
+ * @param {AbortSignal} signal
  */
-export async function findNextEvent(storedStream, start) {
-  const extent = await fetchExtent([storedStream]);
-  const flaggedCount = await countFlaggedSamples(storedStream, extent);
-  const stream = { ...storedStream, omitsFlagged: flaggedCount > 0 };
-  const omissionNote = stream.omitsFlagged ? ` The search omits ${formatCount(flaggedCount, "flagged sample")}.` : "";
+export async function findNextEvent(storedStream, start, signal) {
+  const stream = { ...storedStream, signal };
+  const extent = await fetchExtent([stream], signal);
+  const flaggedCount = await countFlaggedSamples(stream, extent);
+  const omissionNote = flaggedCount > 0 ? ` The search omits ${formatCount(flaggedCount, "flagged sample")}.` : "";
   const records = await fetchRecords(stream, extent);
   const samples = records.flat();
   if (samples.length === 0) throw new Error(`The stream has no finite value.${omissionNote}`);

@@ -6,7 +6,7 @@ import { getDialog, getElement, getInput, setMessage } from "./dom.js";
 import { Explorer } from "./explorer.js";
 
 const CLUSTER_VIEW_POLL_MS = 500;
-const BACKGROUND_POLL_MS = 5000;
+const BACKGROUND_POLL_MS = 1000;
 // A node waits up to 1 s for unreachable servers. With the poll interval, this stays below 2 s.
 const LATE_REPLY_MS = 1200;
 const STATUS_TIMEOUT_MS = 10_000;
@@ -69,6 +69,7 @@ function showLocation() {
     getElement(`${id}-tab`).ariaCurrent = String(id === current);
   }
   if (current === "explorer") explorer.openLocation();
+  else explorer.cancelRequests();
   pollStatus();
 }
 

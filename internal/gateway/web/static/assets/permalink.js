@@ -2,14 +2,30 @@
 
 /** @import {Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
-import { ApiError, encodeParameters } from "./api.js";
-import { createSelection, describeQuantity } from "./quantities.js";
+import { ApiError, describeError, encodeParameters } from "./api.js";
+import { describeQuantity, isQuantity } from "./quantities.js";
 import { fetchStreams } from "./queries.js";
 import { MINUTE, createInterval, formatTime, getNow, getSpan, parseDuration, parseNumericTime, parseTime } from "./time.js";
 
 export const MAX_STREAM_COUNT = 16;
 
-/** @typedef {{streams: Stream[], view: Interval, isLive: boolean, isSeparated: boolean}} State */
+/**
+ * colorIndexes is by stream ID. Each is below MAX_STREAM_COUNT.
+ * @typedef {{streams: Stream[], colorIndexes: Map<string, number>, view: Interval, isLive: boolean, isSeparated: boolean, showsFlagged: boolean}} State
+ */
+
+/**
+ * Gives each of streams its preferred color, or else the first unused one.
+ * @param {Stream[]} streams
+ * @param {Map<string, number>} preferred By stream ID.
+ */
+export function assignColors(streams, preferred) {
+  const unused = new Set(Array(MAX_STREAM_COUNT).keys());
+  const colorIndexes = new Map(streams.map(({ id }) => [id, preferred.get(id) ?? NaN]));
+  const unassignedIds = streams.map(({ id }) => id).filter((id) => !unused.delete(colorIndexes.get(id) ?? NaN));
+  [...unused].slice(0, unassignedIds.length).forEach((colorIndex, index) => colorIndexes.set(unassignedIds[index], colorIndex));
+  return colorIndexes;
+}
 
 /** Returns the state that follows the last span nanoseconds. */
 export function createLiveView(span = 5n * MINUTE) {
@@ -27,42 +43,69 @@ const decodeTime = (text) => (/^-?\d+$/.test(text) ? parseNumericTime(text) ?? B
 const encodeTime = (time) => (decodeTime(String(time)) === time ? time : formatTime(time));
 
 /** @param {State} state */
-export function encodeState({ streams, view, isLive, isSeparated }) {
-  return `#explorer?${encodeParameters({
-    ...createSelection(streams),
+export function encodeState({ streams, colorIndexes, view, isLive, isSeparated, showsFlagged }) {
+  // The order of the streams decides that of the plots.
+  const selection = streams.map((stream) => encodeParameters({ [isQuantity(stream) ? "quantity" : "id"]: stream.id }));
+  const colors = streams.map(({ id }) => colorIndexes.get(id));
+  return `#explorer?${[...selection, encodeParameters({
+    colors: colors.every((colorIndex, index) => colorIndex === index) ? [] : colors.join("-"),
     separate: isSeparated ? "true" : [],
+    flagged: showsFlagged ? "show" : [],
     ...(isLive ? { live: getSpan(view) } : { start: encodeTime(view.start), end: encodeTime(view.end) }),
-  })}`;
+  })].join("&")}`;
 }
 
 /**
+ * Returns the view of a link. It swaps reversed bounds, and adds a sentence about those to problems.
+ * @param {URLSearchParams} parameters
+ * @param {string[]} problems
+ */
+function decodeView(parameters, problems) {
+  const [startText, endText, live] = ["start", "end", "live"].map((name) => parameters.get(name));
+  if (!startText) return createLiveView(live ? parseDuration(live) : undefined);
+  const [start, end] = [decodeTime(startText), decodeTime(endText ?? "now")];
+  if (start < end) return { view: createInterval(start, end), isLive: false };
+  problems.push(`The link's start, ${formatTime(start)}, is not before its end, ${formatTime(end)}. The view starts at the latter.`);
+  return { view: createInterval(end, start), isLive: false };
+}
+
+/**
+ * A stream or a quantity that the cluster refuses is omitted, and has a sentence in problems.
  * @param {string} fragment
  * @param {Stream[]} knownStreams These need no query.
- * @returns {Promise<State & {hasView: boolean, unknownNames: string[]}>}
+ * @param {AbortSignal} signal
+ * @returns {Promise<State & {hasView: boolean, problems: string[]}>}
  */
-export async function decodeState(fragment, knownStreams) {
+export async function decodeState(fragment, knownStreams, signal) {
   const parameters = new URLSearchParams(fragment.replace(/^[^?]*/, ""));
-  const [start, end, live] = ["start", "end", "live"].map((name) => parameters.get(name));
   const selectors = [...parameters].filter(([name]) => ["id", "stream", "quantity"].includes(name));
   if (selectors.length > MAX_STREAM_COUNT) throw new Error(`The link has ${selectors.length} streams, and the limit is ${MAX_STREAM_COUNT}.`);
   /** @type {string[]} */
   const unknownNames = [];
+  /** @type {string[]} */
+  const problems = [];
+  /** @type {(Stream | undefined)[]} */
   const found = await Promise.all(selectors.map(async ([name, value]) => {
     try {
       const known = knownStreams.find((stream) => stream.id === value);
       if (known) return known;
-      return name === "quantity" ? await describeQuantity(value) : (await fetchStreams({ [name]: value })).streams;
+      return name === "quantity" ? await describeQuantity(value, signal) : (await fetchStreams({ [name]: value }, signal)).streams[0];
     } catch (error) {
-      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
-      unknownNames.push(value);
-      return [];
+      if (!(error instanceof ApiError && ["not_found", "invalid", "too_large"].includes(error.code))) throw error;
+      if (error.code === "not_found") unknownNames.push(value);
+      else problems.push(`${describeError(error)}.`);
+      return undefined;
     }
   }));
-  const streams = [...new Map(found.flat().map((stream) => [stream.id, stream])).values()];
-  // The replies above have synchronized the clock.
-  const view = start
-    ? { view: createInterval(decodeTime(start), decodeTime(end ?? "now")), isLive: false }
-    : createLiveView(live ? parseDuration(live) : undefined);
-  const isSeparated = parameters.get("separate") === "true";
-  return { streams, ...view, isSeparated, hasView: Boolean(start || live), unknownNames };
+  if (unknownNames.length) problems.push(`These streams do not exist: ${unknownNames.join(", ")}`);
+  const colors = parameters.get("colors")?.split("-").map(Number);
+  return {
+    streams: [...new Map(found.flatMap((stream) => (stream ? [[stream.id, stream]] : []))).values()],
+    colorIndexes: new Map(found.flatMap((stream, index) => (stream ? [[stream.id, colors?.[index] ?? NaN]] : []))),
+    ...decodeView(parameters, problems), // The replies above have synchronized the clock.
+    isSeparated: parameters.get("separate") === "true",
+    showsFlagged: parameters.get("flagged") === "show",
+    hasView: Boolean(parameters.get("start") || parameters.get("live")),
+    problems,
+  };
 }

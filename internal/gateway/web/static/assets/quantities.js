@@ -11,10 +11,11 @@ const TOLERANCE = "1ms";
 
 /**
  * @param {string} expression
+ * @param {AbortSignal} [signal]
  * @returns {Promise<Stream>}
  */
-export async function describeQuantity(expression) {
-  const [{ id, name, tags }] = (await fetchJson("streams", { quantity: expression })).streams;
+export async function describeQuantity(expression, signal) {
+  const [{ id, name, tags }] = (await fetchJson("streams", { quantity: expression }, signal)).streams;
   return { id: expression, name, tags, inputId: id };
 }
 

@@ -6,7 +6,7 @@
 import { fetchJson } from "./api.js";
 import { fetchQuantityTrace, isQuantity } from "./quantities.js";
 import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
-import { createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
+import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
 
 // The data on each side of the view, as a fraction of it, lets lines reach the edges.
 const MARGIN = 0.25;
@@ -21,15 +21,16 @@ export const listIds = (streams) => streams.map((stream) => stream.id);
  * @param {Stream[]} streams
  * @param {Interval} view
  * @param {number} widthPixels
+ * @param {boolean} showsFlagged It applies only to stored streams.
  * @param {AbortSignal} signal
- * @returns {Promise<{traces: Map<string, Trace>, failures: unknown[]}>} The traces by stream ID, and the errors of the quantities without one.
+ * @returns {Promise<{traces: Map<string, Trace>, warning: string, failures: unknown[]}>} The traces by stream ID, and the errors of the quantities without one.
  */
-export async function fetchTraces(streams, view, widthPixels, signal) {
+export async function fetchTraces(streams, view, widthPixels, showsFlagged, signal) {
   const maxWindows = Math.ceil(Math.max(widthPixels, 200) * (1 + 2 * MARGIN));
   const limits = { maxWindows, maxPoints: MAX_POINTS_PER_WINDOW * maxWindows };
   const quantities = streams.filter(isQuantity);
-  const [traces, outcomes] = await Promise.all([
-    fetchStoredTraces(listIds(streams.filter((stream) => !isQuantity(stream))), view, limits, signal),
+  const [{ traces, warning }, outcomes] = await Promise.all([
+    fetchStoredTraces(listIds(streams.filter((stream) => !isQuantity(stream))), view, limits, showsFlagged, signal),
     Promise.allSettled(quantities.map((quantity) => fetchQuantityTrace(quantity, view, limits, signal))),
   ]);
   signal.throwIfAborted();
@@ -38,44 +39,60 @@ export async function fetchTraces(streams, view, widthPixels, signal) {
     if (outcome.status === "fulfilled") traces.set(quantities[index].id, outcome.value);
     else failures.push(outcome.reason);
   }
-  return { traces, failures };
+  return { traces, warning, failures };
 }
 
 /**
  * @param {string[]} ids
  * @param {Interval} view
  * @param {{maxWindows: number, maxPoints: number}} limits
+ * @param {boolean} showsFlagged
  * @param {AbortSignal} signal
  */
-async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, signal) {
+async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlagged, signal) {
   const interval = selectFraction(view, -MARGIN, 1 + MARGIN);
-  /** @type {WindowsReply[]} */
-  const windowReplies = await fetchBatch("windows", ids, { ...interval, max_windows: maxWindows }, signal);
+  const flagParameters = createFlagParameters(showsFlagged);
+  /** @type {{streams: WindowsReply[], warning: string}} */
+  const windows = await fetchBatch("windows", ids, { ...interval, ...flagParameters, max_windows: maxWindows }, signal);
   /** @type {Map<string, Trace>} */
   const traces = new Map();
+  /** @type {string[]} */
+  const flaggedIds = [];
   ids.forEach((id, index) => {
-    const trace = createWindowTrace(windowReplies[index], view);
-    if (summarizeTrace(trace, interval).count > maxPoints) traces.set(id, trace);
+    const trace = { ...createWindowTrace(windows.streams[index], view), showsFlagged };
+    if (countStoredPoints(trace, interval) > maxPoints) traces.set(id, trace);
+    else if (summarizeTrace(trace, interval).flaggedCount > 0) flaggedIds.push(id);
   });
 
   const sparseIds = ids.filter((id) => !traces.has(id));
-  /** @type {[PointsReply[], void, void]} */
-  const [pointReplies] = await Promise.all([
+  /** @type {[{streams: PointsReply[]}, {streams: PointsReply[]}, void, void]} */
+  const [points, goodPoints] = await Promise.all([
     fetchBatch("raw", sparseIds, interval, signal),
-    splitWindows(traces, view.start, signal),
-    splitWindows(traces, view.end, signal),
+    fetchBatch("raw", flaggedIds, { ...interval, exclude_status: "bad" }, signal),
+    splitWindows(traces, view.start, flagParameters, signal),
+    splitWindows(traces, view.end, flagParameters, signal),
   ]);
-  sparseIds.forEach((id, index) => traces.set(id, createPointTrace(pointReplies[index], view)));
-  return traces;
+  const goodTimes = new Map(flaggedIds.map((id, index) => [id, new Set(goodPoints.streams[index].times)]));
+  sparseIds.forEach((id, index) => traces.set(id, { ...createPointTrace(points.streams[index], view, goodTimes.get(id), showsFlagged), showsFlagged }));
+  // The traces show what the other warnings say.
+  const uncertainFlags = Array.from(windows.warning.matchAll(/"the (result may include flagged samples(?:[^"\\]|\\.)*)"/g), (match) => `The ${match[1]}.`);
+  return { traces, warning: uncertainFlags.join(" ") };
 }
+
+/**
+ * Returns the parameters with which the windows of stored streams count their flagged samples.
+ * @param {boolean | undefined} showsFlagged
+ */
+export const createFlagParameters = (showsFlagged) => ({ count_flagged: "true", exclude_status: showsFlagged ? "none" : [] });
 
 /**
  * Replaces the window that extends across bound by its two parts, in each of traces.
  * @param {Map<string, Trace>} traces By stream ID. Their windows have the same width, and start at multiples of it.
  * @param {bigint} bound
+ * @param {Parameters} flagParameters
  * @param {AbortSignal} signal
  */
-async function splitWindows(traces, bound, signal) {
+async function splitWindows(traces, bound, flagParameters, signal) {
   if (traces.size === 0) return;
   const [{ width }] = traces.values();
   const start = roundDown(bound, width);
@@ -83,8 +100,8 @@ async function splitWindows(traces, bound, signal) {
   if (bound === start || bound === end) return;
   /** @param {Interval} part */
   const fetchPart = async (part) => {
-    const replies = await fetchBatch("windows", [...traces.keys()], { ...part, width: getSpan(part) }, signal);
-    return replies.map((reply) => parseWindows(reply, getSpan(part)));
+    const replies = await fetchBatch("windows", [...traces.keys()], { ...part, ...flagParameters, width: getSpan(part) }, signal);
+    return replies.streams.map((reply) => parseWindows(reply, getSpan(part)));
   };
   const [before, after] = await Promise.all([fetchPart({ start, end: bound }), fetchPart({ start: bound, end })]);
   for (const [index, trace] of [...traces.values()].entries()) {
@@ -93,13 +110,11 @@ async function splitWindows(traces, bound, signal) {
 }
 
 /**
- * Returns one reply for each of ids.
- * @type {(query: "raw" | "windows", ids: string[], parameters: Parameters, signal: AbortSignal) => Promise<any[]>}
+ * Returns one element of streams for each of ids.
+ * @type {(query: "raw" | "windows", ids: string[], parameters: Parameters, signal: AbortSignal) => Promise<{streams: any[], warning: string}>}
  */
 async function fetchBatch(query, ids, parameters, signal) {
-  if (ids.length === 0) return [];
-  const reply = await fetchJson(`batch/${query}`, { id: ids, ...parameters }, signal);
-  return reply.streams;
+  return ids.length === 0 ? { streams: [], warning: "" } : fetchJson(`batch/${query}`, { id: ids, ...parameters }, signal);
 }
 
 /**
@@ -107,21 +122,23 @@ async function fetchBatch(query, ids, parameters, signal) {
  * @param {"earliest" | "latest" | "nearest"} path
  * @param {Stream[]} streams
  * @param {Parameters} parameters
+ * @param {AbortSignal} [signal]
  */
-export async function fetchTimes(path, streams, parameters = {}) {
+export async function fetchTimes(path, streams, parameters, signal) {
   if (streams.length === 0) return [];
   /** @type {{streams: {time: string | null}[]}} */
-  const reply = await fetchJson(path, { id: streams.map(({ id, inputId }) => inputId ?? id), ...parameters });
+  const reply = await fetchJson(path, { id: streams.map(({ id, inputId }) => inputId ?? id), exclude_status: "none", ...parameters }, signal);
   return reply.streams.flatMap(({ time }) => (time === null ? [] : BigInt(time))).sort((a, b) => Number(a - b));
 }
 
 /**
  * Returns the smallest interval that has all points of streams.
  * @param {Stream[]} streams
+ * @param {AbortSignal} [signal]
  * @returns {Promise<Interval>}
  */
-export async function fetchExtent(streams) {
-  const [[first], latest] = await Promise.all([fetchTimes("earliest", streams), fetchTimes("latest", streams)]);
+export async function fetchExtent(streams, signal) {
+  const [[first], latest] = await Promise.all([fetchTimes("earliest", streams, {}, signal), fetchTimes("latest", streams, {}, signal)]);
   const last = latest.at(-1);
   if (first === undefined || last === undefined) throw new Error("There are no points to show.");
   return { start: first, end: last + 1n };

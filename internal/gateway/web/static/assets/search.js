@@ -8,6 +8,7 @@ import { fetchStreams } from "./queries.js";
 
 const PAGE_SIZE = 200;
 const TYPING_DELAY_MS = 150;
+const WAIT_NOTICE_DELAY_MS = 500;
 const RETRY_DELAY_MS = 2000;
 const TAG_PATTERN = /(?:^|\s)tag:(\S+=\S*)/g;
 // Devices shorten these words to three letters, as in VoltageAng.
@@ -48,6 +49,7 @@ export class StreamSearch {
     const { signal } = (this.#request = new AbortController());
     const text = getInput("search").value;
     const last = previous.at(-1);
+    const waitTimer = setTimeout(() => (getElement("search-summary").textContent = "Searching…"), WAIT_NOTICE_DELAY_MS);
     try {
       const reply = await fetchStreams({
         search: text.replace(TAG_PATTERN, "").replace(ABBREVIATED_WORD_PATTERN, (word) => word.slice(0, 3)).trim(),
@@ -64,6 +66,8 @@ export class StreamSearch {
       if (signal.aborted) return;
       getElement("search-summary").textContent = describeError(error);
       if (isRetryable(error)) this.#schedule(RETRY_DELAY_MS);
+    } finally {
+      clearTimeout(waitTimer);
     }
   }
 

@@ -4,7 +4,8 @@
 
 /**
  * A window, or a point as an interval of 1 ns. The statistics are not finite if no value is.
- * @typedef {Interval & {count: number, minimum: number, mean: number, maximum: number}} Sample
+ * flaggedCount has the points with a bad status word. Unless the view shows those, count and the statistics omit them.
+ * @typedef {Interval & {count: number, flaggedCount: number, minimum: number, mean: number, maximum: number}} Sample
  */
 
 /**
@@ -14,12 +15,13 @@
  * @property {Sample[]} samples In time order.
  * @property {number} maxDistance Samples whose starts are more nanoseconds apart have a gap between them.
  * @property {number} [omittedCount] The samples that a quantity omits for their status.
+ * @property {boolean} [showsFlagged] The statistics include the flagged points.
  * @property {bigint} [minimumTime] The time of the minimum in view, which is loaded after the samples.
  */
 
 /** @typedef {(number | string)[]} Values A reply spells NaN and the infinities as strings. */
 /** @typedef {{times: string[], values: Values}} PointsReply */
-/** @typedef {{width: string, times: string[], count: number[], non_finite: number[], min: Values, mean: Values, max: Values}} WindowsReply */
+/** @typedef {{width: string, times: string[], count: number[], non_finite: number[], flagged?: number[], min: Values, mean: Values, max: Values}} WindowsReply */
 
 const HOVER_PIXELS = 30;
 
@@ -29,6 +31,7 @@ export function parseWindows(reply, width) {
     start: BigInt(time),
     end: BigInt(time) + width,
     count: reply.count[index] + reply.non_finite[index],
+    flaggedCount: reply.flagged?.[index] ?? 0,
     minimum: Number(reply.min[index]),
     mean: Number(reply.mean[index]),
     maximum: Number(reply.max[index]),
@@ -41,12 +44,20 @@ export function createWindowTrace(reply, view) {
   return { view, width, samples: parseWindows(reply, width), maxDistance: Number(width) };
 }
 
-/** @type {(reply: PointsReply, view: Interval) => Trace} */
-export function createPointTrace(reply, view) {
+/**
+ * @param {PointsReply} reply
+ * @param {Interval} view
+ * @param {Set<string>} [goodTimes] The points at other times are flagged. Without it, none is.
+ * @param {boolean} [showsFlagged]
+ * @returns {Trace}
+ */
+export function createPointTrace(reply, view, goodTimes, showsFlagged) {
   const times = reply.times.map(BigInt);
   const samples = times.map((time, index) => {
-    const value = Number(reply.values[index]);
-    return { start: time, end: time + 1n, count: 1, minimum: value, mean: value, maximum: value };
+    const isFlagged = goodTimes?.has(reply.times[index]) === false;
+    const isOmitted = isFlagged && !showsFlagged;
+    const value = isOmitted ? NaN : Number(reply.values[index]);
+    return { start: time, end: time + 1n, count: Number(!isOmitted), flaggedCount: Number(isFlagged), minimum: value, mean: value, maximum: value };
   });
   return { view, width: 0n, samples, maxDistance: estimateMaxDistance(times) };
 }
@@ -114,14 +125,25 @@ export function findHoveredSample(trace, view, pointer, nanosecondsPerPixel) {
  * @param {Interval} interval
  */
 export function summarizeTrace(trace, interval) {
-  const summary = { count: 0, minimum: Infinity, maximum: -Infinity };
+  const summary = { count: 0, flaggedCount: 0, minimum: Infinity, maximum: -Infinity };
   for (const sample of selectSamples(trace, interval)) {
     summary.count += sample.count;
+    summary.flaggedCount += sample.flaggedCount;
     if (!Number.isFinite(sample.minimum)) continue;
     summary.minimum = Math.min(summary.minimum, sample.minimum);
     summary.maximum = Math.max(summary.maximum, sample.maximum);
   }
   return summary;
+}
+
+/**
+ * Returns the number of points in interval, including the flagged ones.
+ * @param {Trace} trace
+ * @param {Interval} interval
+ */
+export function countStoredPoints(trace, interval) {
+  const { count, flaggedCount } = summarizeTrace(trace, interval);
+  return trace.showsFlagged ? count : count + flaggedCount;
 }
 
 /**
