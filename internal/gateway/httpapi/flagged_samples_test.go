@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -76,6 +77,19 @@ func TestFlaggedSamples(t *testing.T) {
 		assert.Contains(t, s.fetchWarningHeader(t, "latest?stream=tagged"), "may include flagged samples of tagged")
 	})
 	t.Run("Fleet", func(t *testing.T) { testFlaggedFleet(t, s) })
+	t.Run("FleetWithFewStatusStreams", func(t *testing.T) {
+		var streams []string
+		for device := range 100 {
+			streams = append(streams, fmt.Sprintf(`{"name":"few/%02d/f","times":[1],"values":[0]}`, device))
+		}
+		for _, name := range []string{"few/07/Status", "few/key::f", "few/key::stat"} {
+			streams = append(streams, fmt.Sprintf(`{"name":%q,"times":[1],"values":[32768]}`, name))
+		}
+		status, reply := s.send(t, "POST /v1/write", `{"streams":[`+strings.Join(streams, ",")+`]}`)
+		require.Equal(t, http.StatusOK, status, reply)
+		_, reply = s.send(t, escapeQuery("latest?prefix=few/&format=csv&time_format=ns"), "")
+		assert.Equal(t, []string{"few/07/f,1,0,true", "few/key::f,1,32768,true"}, regexp.MustCompile(`.*,true`).FindAllString(reply, -1))
+	})
 	t.Run("Units", func(t *testing.T) { testUnitsOfOneStream(t, s) })
 }
 

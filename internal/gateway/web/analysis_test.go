@@ -157,7 +157,7 @@ func checkFlaggedZeros(page *tab, connection *client.Client) {
 	writeSamples(page.T, connection, "flagged/V", 0, time.Minute, values)
 	writePoints(page.T, connection, series.Named("flagged/status"), statuses.Times, statuses.Values)
 	page.showStreams("flagged/V")
-	page.waitForText(".readout", `^min 0 at 2020-09-13 12:26:40\.010000001 `)
+	page.waitForText(".readout", `^min 116.4 at 2020-09-13 12:27:10\.000000001 .* 5,400 points, without 600 flagged samples$`)
 	page.click(".show-event")
 	page.waitForText("#event-description", `at 2020-09-13 12:27:10\.000000001\. The search omits 600 flagged samples\.$`)
 	page.click(".show-event")

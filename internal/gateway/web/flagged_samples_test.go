@@ -62,7 +62,7 @@ func (b *tab) waitForShade(fraction float64, expected bool) {
 	b.Helper()
 	x, y := b.locateInPlot(fraction)
 	b.waitForValue(fmt.Sprintf(`canvas = document.querySelector("canvas"), origin = canvas.getBoundingClientRect(),
-		canvas.getContext("2d").getImageData(%f - origin.left, %f - origin.top - 20, 1, 40).data
+		canvas.getContext("2d").getImageData(%f - origin.left, %f - origin.top - 20, 5, 40).data
 			.some((red, index, data) => index %% 4 === 0 && red - data[index + 2] > 120)`, x, y), fmt.Sprint(expected))
 }
 

@@ -72,19 +72,25 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 	if err := assignStatusStreams(ctx, catalog, []*input{above}, refuseDuplicate); err != nil || above.hasStatus() || above.parentStatus.Name != "" {
 		return inputs, err
 	}
-	listed, matchCount, err := catalog.FindStreams(ctx, series.StreamFilter{Prefix: prefix, Contains: "/stat"}, 2*len(inputs))
-	if err != nil || matchCount > len(listed) {
-		return inputs, err
+	separators, hasStatusBelow := []string{"/"}, map[string]bool{}
+	if slices.ContainsFunc(inputs, func(i *input) bool { return strings.Contains(i.stream.Name[len(prefix):], series.KeySeparator) }) {
+		separators = append(separators, series.KeySeparator)
 	}
-	hasStatusBelow := map[string]bool{}
-	for _, stream := range listed {
-		if index := strings.LastIndex(stream.Name, "/"); index >= 0 && strings.HasPrefix(strings.ToLower(stream.Name[index:]), "/stat") {
-			hasStatusBelow[stream.Name[:index]] = true
+	for _, separator := range separators {
+		listed, matchCount, err := catalog.FindStreams(ctx, series.StreamFilter{Prefix: prefix, Contains: separator + "stat"}, 2*len(inputs))
+		if err != nil || matchCount > len(listed) {
+			return inputs, err
+		}
+		for _, stream := range listed {
+			if index := strings.LastIndex(stream.Name, separator); index >= 0 && strings.HasPrefix(strings.ToLower(stream.Name[index:]), separator+"stat") {
+				hasStatusBelow[stream.Name[:index]] = true
+			}
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool {
-		for name := i.stream.Name; len(hasStatusBelow) > 0 && name != ""; name = name[:max(strings.LastIndex(name, "/"), 0)] {
-			if hasStatusBelow[name] {
+		key, _, _ := strings.Cut(i.stream.Name, series.KeySeparator)
+		for name := i.stream.BaseName(); len(hasStatusBelow) > 0 && name != ""; name = name[:max(strings.LastIndex(name, "/"), 0)] {
+			if hasStatusBelow[name] || hasStatusBelow[key] {
 				return false
 			}
 		}
