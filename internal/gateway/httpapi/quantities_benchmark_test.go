@@ -16,7 +16,7 @@ import (
 
 // loadDevices writes three voltage phasors and a status word at 120 Hz for each device. The angles wrap
 // every 100 s. Every 10 minutes, one device in 20 has a sag and then flagged zeros.
-func (c benchmarkCluster) loadDevices(b *testing.B, prefix string, deviceCount, frameCount int) {
+func (c benchmarkCluster) loadDevices(b *testing.B, prefix string, deviceCount, frameCount int, statusName string) {
 	var streams []series.Stream
 	addStream := func(device int, suffix string, tags map[string]string) {
 		stream := series.Named(fmt.Sprintf("%s/%d/%s", prefix, device, suffix))
@@ -24,7 +24,7 @@ func (c benchmarkCluster) loadDevices(b *testing.B, prefix string, deviceCount, 
 		streams = append(streams, stream)
 	}
 	for device := range deviceCount {
-		addStream(device, "status", nil)
+		addStream(device, statusName, nil)
 		for _, phase := range []string{"A", "B", "C"} {
 			addStream(device, phase+".magnitude", map[string]string{"unit": "V", "nominal": "7200"})
 			addStream(device, phase+".angle", map[string]string{"unit": "deg"})
@@ -56,9 +56,11 @@ func appendDeviceFrame(values []float64, device, frame int) []float64 {
 
 func BenchmarkQuantities(b *testing.B) {
 	cluster := startBenchmarkCluster(b, 3)
-	cluster.loadDevices(b, "second", 1, 120)
-	cluster.loadDevices(b, "day", 1, 120*86_400)
-	cluster.loadDevices(b, "fleet", 2000, 120*20)
+	cluster.loadDevices(b, "second", 1, 120, "status")
+	cluster.loadDevices(b, "day", 1, 120*86_400, "status")
+	cluster.loadDevices(b, "fleet", 2000, 120*20, "status")
+	cluster.loadDevices(b, "plain-second", 1, 120, "counter") // These have no status streams.
+	cluster.loadDevices(b, "plain-fleet", 2000, 120*20, "counter")
 	cluster.flush(b)
 	timeQuery := func(name, query string) {
 		b.Run(name, func(b *testing.B) {
@@ -87,6 +89,15 @@ func BenchmarkQuantities(b *testing.B) {
 		for _, prefix := range []string{"second", "day"} {
 			timeQuery(test[0]+"/"+prefix, strings.ReplaceAll(test[1], "@", prefix))
 		}
+	}
+	for _, prefix := range []string{"second", "day", "fleet", "plain-second", "plain-fleet"} {
+		selection := "&tag=unit=V&prefix=" + prefix
+		if !strings.HasSuffix(prefix, "fleet") {
+			selection = "&stream=" + prefix + "/0/A.magnitude"
+		}
+		timeQuery("Windows/"+prefix, "batch/windows?max_windows=100"+selection)
+		timeQuery("Latest/"+prefix, "latest?format=json"+selection)
+		timeQuery("Completeness/"+prefix, "completeness?rate=120"+selection)
 	}
 	for _, test := range [][2]string{
 		{"WindowsWithStatus", `batch/windows?max_windows=100&exclude_status=bad`},
