@@ -108,9 +108,10 @@ type pointsCommand struct {
 	queryFlags
 	intervalFlags
 	quantityFlags
-	Width      string `xor:"shape" placeholder:"DURATION" help:"Print statistics for windows of this width, such as 1s, anchored at --start."`
-	MaxWindows string `xor:"shape" placeholder:"COUNT" help:"Print statistics for at most this many windows, aligned to the tree."`
-	Mean       string `placeholder:"KIND" help:"The mean of angles: auto (the default), circular or arithmetic."`
+	Width        string `xor:"shape" placeholder:"DURATION" help:"Print statistics for windows of this width, such as 1s, anchored at --start."`
+	MaxWindows   string `xor:"shape" placeholder:"COUNT" help:"Print statistics for at most this many windows, aligned to the tree."`
+	Mean         string `placeholder:"KIND" help:"The mean of angles: auto (the default), circular or arithmetic."`
+	CountFlagged bool   `help:"Add the number of samples with a bad status word to each window."`
 }
 
 func (c *pointsCommand) Run(ctx context.Context) error {
@@ -123,19 +124,32 @@ func (c *pointsCommand) Run(ctx context.Context) error {
 		kind = single
 	}
 	parameters := c.buildParameters("start", c.Start, "end", c.End, "width", c.Width, "max_windows", c.MaxWindows, "mean", c.Mean)
+	if c.CountFlagged {
+		parameters.Set("count_flagged", "true")
+	}
 	return c.sendQuery(ctx, kind, c.addParameters(parameters))
 }
 
-type earliestCommand struct{ queryFlags }
+// statusQueryFlags are those of the queries that count or mark flagged samples.
+type statusQueryFlags struct {
+	queryFlags
+	ExcludeStatus string `placeholder:"MASK" help:"The bits of a status word that flag a sample: bad (0xE000, the default), a mask, or none."`
+}
+
+func (f *statusQueryFlags) runQuery(ctx context.Context, kind string, pairs ...string) error {
+	return f.queryFlags.runQuery(ctx, kind, append(pairs, "exclude_status", f.ExcludeStatus)...)
+}
+
+type earliestCommand struct{ statusQueryFlags }
 
 func (c *earliestCommand) Run(ctx context.Context) error { return c.runQuery(ctx, "earliest") }
 
-type latestCommand struct{ queryFlags }
+type latestCommand struct{ statusQueryFlags }
 
 func (c *latestCommand) Run(ctx context.Context) error { return c.runQuery(ctx, "latest") }
 
 type nearestCommand struct {
-	queryFlags
+	statusQueryFlags
 	Time      string `required:"" help:"RFC 3339, Unix nanoseconds, or a form such as now-5m."`
 	Direction string `enum:"closest,forward,backward" default:"closest" help:"forward is at or after the time, and backward is strictly before it."`
 }
@@ -159,7 +173,7 @@ func (c *excursionsCommand) Run(ctx context.Context) error {
 }
 
 type completenessCommand struct {
-	queryFlags
+	statusQueryFlags
 	intervalFlags
 	Rate    string `required:"" placeholder:"HZ" help:"The nominal number of points per second."`
 	MaxGaps string `placeholder:"COUNT" help:"The number of gaps to list for each stream. The default is 1000."`

@@ -72,6 +72,7 @@ paths:
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
         - $ref: '#/components/parameters/mean'
+        - $ref: '#/components/parameters/count_flagged'
         - $ref: '#/components/parameters/quantity'
         - $ref: '#/components/parameters/tolerance'
         - $ref: '#/components/parameters/exclude_status'
@@ -170,6 +171,7 @@ paths:
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
         - $ref: '#/components/parameters/mean'
+        - $ref: '#/components/parameters/count_flagged'
         - $ref: '#/components/parameters/quantity'
         - $ref: '#/components/parameters/tolerance'
         - $ref: '#/components/parameters/exclude_status'
@@ -196,6 +198,7 @@ paths:
         - $ref: '#/components/parameters/prefix'
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/exclude_status'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -216,6 +219,7 @@ paths:
         - $ref: '#/components/parameters/prefix'
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/exclude_status'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -239,6 +243,7 @@ paths:
         - $ref: '#/components/parameters/time'
         - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/direction'
+        - $ref: '#/components/parameters/exclude_status'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -338,6 +343,7 @@ paths:
         - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/rate'
         - $ref: '#/components/parameters/max_gaps'
+        - $ref: '#/components/parameters/exclude_status'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -721,7 +727,12 @@ components:
       name: exclude_status
       in: query
       schema: {type: string}
-      description: Excludes the samples whose status word has a bit of this mask. bad is 0xE000, and none is 0. The default is bad with quantity or rate and in excursions, and otherwise none.
+      description: Excludes the samples whose status word has a bit of this mask. bad is 0xE000, and none is 0. The default is bad, except for stored points in raw, batch/raw and join. A single point is marked instead of excluded.
+    count_flagged:
+      name: count_flagged
+      in: query
+      schema: {type: boolean, enum: [true]}
+      description: Adds the column flagged to the windows of stored streams, and the windows that have only flagged samples.
     mean:
       name: mean
       in: query
@@ -740,8 +751,8 @@ components:
     interpolation:
       name: interpolation
       in: query
-      schema: {type: string, enum: [linear, previous], default: linear}
-      description: The method of resampling.
+      schema: {type: string, enum: [auto, mean, lowpass, linear, previous], default: auto}
+      description: The method of resampling. auto is mean for a row with at least two samples within half a period, and otherwise linear.
     max_gap:
       name: max_gap
       in: query
@@ -929,6 +940,7 @@ components:
         max: {type: array, items: {$ref: '#/components/schemas/Value'}}
         stddev: {type: array, items: {$ref: '#/components/schemas/Value'}}
         non_finite: {type: array, items: {type: integer, format: int64}}
+        flagged: {type: array, items: {type: integer, format: int64}, description: Only with count_flagged.}
     WindowsBatch:
       type: object
       additionalProperties: false
@@ -963,6 +975,7 @@ components:
         name: {type: string}
         time: {type: integer, format: int64, nullable: true}
         value: {$ref: '#/components/schemas/OptionalValue'}
+        flagged: {type: boolean, nullable: true, description: 'Whether the status word of the point is bad, or null without one. Only if a selected stream has a status stream.'}
     Changes:
       type: object
       required: [changes]
@@ -990,7 +1003,7 @@ components:
         type: object
         required: [code, message]
         properties:
-          code: {type: string, enum: [bad_status, not_evaluated, unpaired_points, lost_frames, rotating_phasor, mean_omitted, partial_snapshot, tags_changed]}
+          code: {type: string, enum: [bad_status, flagged_samples, not_evaluated, unpaired_points, lost_frames, mean_omitted, partial_snapshot, tags_changed]}
           name: {type: string}
           count: {type: integer, format: int64}
           message: {type: string}
@@ -1022,6 +1035,7 @@ components:
         received: {type: integer, format: int64}
         non_finite: {type: integer, format: int64}
         gap_count: {type: integer, format: int64}
+        flagged: {type: integer, format: int64, description: The points with a bad status word. They do not count as received. Only if a selected stream has a status stream.}
         gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
     Gap:
       type: object

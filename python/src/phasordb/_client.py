@@ -113,7 +113,7 @@ class Client:
         return index_by_time(self.query_arrow("join", **parameters))
 
     def read_windows(self, **parameters: Unpack[WindowQuery]) -> pd.DataFrame:
-        """Return the statistics of one stream or quantity in each window that has a point."""
+        """Return the statistics of one stream or quantity in each window that has a point that is not flagged."""
         return index_by_time(self.query_arrow("windows", **parameters))
 
     def find_excursions(self, **parameters: Unpack[ExcursionQuery]) -> pd.DataFrame:

@@ -50,6 +50,7 @@ class WindowQuery(QuantityQuery, total=False):
     width: Duration
     max_windows: int
     mean: Literal["auto", "circular", "arithmetic"]
+    count_flagged: Literal[True]
 
 
 class ExcursionQuery(QuantityQuery, total=False):
@@ -71,6 +72,8 @@ def format_rate(rate: float) -> str:
 def format_values(name: str, value: object) -> list[str]:
     if name == "rate" and isinstance(value, float):
         return [format_rate(value)]
+    if isinstance(value, bool):
+        return [str(value).lower()]
     if isinstance(value, datetime.datetime):
         return [pd.to_datetime(value, utc=True).isoformat()]
     if isinstance(value, datetime.timedelta):
