@@ -126,7 +126,7 @@ func testOwnIDs(t *testing.T, s *testServer) {
 	write("o/I.real", "3,3")
 	write("o/I.imaginary", "4,4")
 	s.expectRows(t, map[string]string{
-		"raw?stream=" + voltage: "1,100 2,0", "latest?stream=" + voltage: voltage + ",2,0", `raw?quantity=2 * "` + voltage + `"`: "1,200",
+		"raw?stream=" + voltage: "1,100 2,0", "latest?stream=" + voltage: voltage + ",2,0,true", `raw?quantity=2 * "` + voltage + `"`: "1,200",
 		"excursions?prefix=o/V&below=90": "", "excursions?prefix=o/I&above=4.5": "o/I.magnitude,1,1,1,5",
 	})
 	s.expectRefusals(t, map[string]string{`raw?quantity="` + twin + `"`: "set the tag status_stream"})
