@@ -111,17 +111,22 @@ func CancelDrain(ids ...JournalID) Decision {
 	return updateJournals(ids, func(journal *Journal) { journal.Draining = false })
 }
 
-// DeleteReleasedJournals removes the sealed journals that no range refers to.
+// DeleteReleasedJournals removes the sealed journals that no range refers to in released, a result of ReleaseTracker.Advance.
 // No range can come to refer to them, because a transfer requires an open target.
-func DeleteReleasedJournals(state *State) (steps []Step, _ error) {
-	for _, journal := range state.ListJournals() {
-		if journal.State == Sealed && !slices.ContainsFunc(state.Ranges, func(r *Range) bool {
-			return r.Owner == journal.ID || slices.ContainsFunc(r.Pending, func(s Slice) bool { return s.Journal == journal.ID })
-		}) {
-			steps = append(steps, Step{DeleteJournal: journal})
+func DeleteReleasedJournals(released *State) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		if released == nil {
+			return nil, nil
 		}
+		for _, journal := range released.ListJournals() {
+			if journal.State == Sealed && state.Journals[journal.ID] != nil && !slices.ContainsFunc(released.Ranges, func(r *Range) bool {
+				return r.Owner == journal.ID || slices.ContainsFunc(r.Pending, func(s Slice) bool { return s.Journal == journal.ID })
+			}) {
+				steps = append(steps, Step{DeleteJournal: state.Journals[journal.ID]})
+			}
+		}
+		return steps, nil
 	}
-	return steps, nil
 }
 
 // Flush is a new root, built from the root of Base and the mutations of the

@@ -127,11 +127,11 @@ func TestJournalIsDeletedOnlyWhenSealedAndUnreferenced(t *testing.T) {
 	state := newTestState()
 	state.Journals[1].State, state.Journals[3] = Sealed, &Journal{ID: 3, State: Sealing}
 	state.Ranges[0] = state.Ranges[0].Transfer(2, 5).Advance(nil, 5)
-	requireSteps(t, state, DeleteReleasedJournals, 0)
+	requireSteps(t, state, DeleteReleasedJournals(state), 0)
 	state.Ranges[1] = state.Ranges[1].Transfer(2, 5)
-	requireSteps(t, state, DeleteReleasedJournals, 0)
+	requireSteps(t, state, DeleteReleasedJournals(state), 0)
 	state.Ranges[1] = state.Ranges[1].Advance(nil, 5)
-	if actual := requireSteps(t, state, DeleteReleasedJournals, 1)[0].DeleteJournal.ID; actual != 1 || !state.IsReady() {
+	if actual := requireSteps(t, state, DeleteReleasedJournals(state), 1)[0].DeleteJournal.ID; actual != 1 || !state.IsReady() {
 		t.Fatalf("deleted journal %v with IsReady=%t, expected 1 and true", actual, state.IsReady())
 	}
 }

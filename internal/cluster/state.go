@@ -97,7 +97,8 @@ type State struct {
 	Quarantines   map[string]*Quarantine // By node name.
 	Snapshots     map[string]*Snapshot   // By name.
 	// Writers is empty before format version 3, and in a partial state.
-	Writers VersionVector
+	Writers      VersionVector
+	Checkpointed CheckpointProgress
 	// Unknown belongs to the record that has ClusterID.
 	Unknown UnknownFields
 	// UnknownKeys has the value of each key that this program does not define. It may be nil.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ const (
 // fetchFunc is store.Store.Fetch.
 type fetchFunc func(*pb.FetchRequest, func(*pb.ReplicationEntry) error) error
 
-// checkFreedSpans compares what a replica has freed with the writes that no root holds.
+// checkFreedSpans compares what a replica has freed with the writes that no root holds. From format version 5 on, that is a root in the chain.
 func (k *checker) checkFreedSpans(r *Replica) {
 	if k.state.Replicas[r.ID] == nil {
 		return
@@ -33,9 +34,9 @@ func (k *checker) checkFreedSpans(r *Replica) {
 		request.Target = protocol.MakeTarget(k.state, r.ID)
 		return r.component.Fetch(context.Background(), request, send)
 	}
-	freed := map[*journalHistory]span.Set{}
+	freed, released := map[*journalHistory]span.Set{}, cmp.Or(k.readChainHead(), k.state)
 	for _, target := range k.streams {
-		flushedCount := target.countWritesUpTo(k.state.Ranges[target.rangeIndex].Flushed)
+		flushedCount := target.countWritesUpTo(released.Ranges[target.rangeIndex].Flushed)
 		for _, write := range target.writes[flushedCount:] {
 			if _, isListed := freed[write.journal]; !isListed {
 				freed[write.journal] = listHeldSpans(fetch, write.journal.id, nil)

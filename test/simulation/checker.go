@@ -43,6 +43,8 @@ type checker struct {
 	onSeal func(*cluster.Journal)
 	// state is the latest state of the first cluster. It stays while the config store is lost or suspended.
 	state *cluster.State
+	// lastVersion4State is the latest state before the finalization, or nil.
+	lastVersion4State *cluster.State
 	// rolledBackGenerations had a rollback of etcd. Until the restore, state stays that of the lost history.
 	rolledBackGenerations []uint64
 	streams               []*stream
@@ -255,9 +257,11 @@ func (k *checker) computeContent(target *stream, position cluster.Position) (con
 }
 
 // readRoot returns the flushed content of a stream.
-func (k *checker) readRoot(target *stream) model.Content {
+func (k *checker) readRoot(target *stream) model.Content { return k.readRootIn(k.state, target) }
+
+func (k *checker) readRootIn(committed *cluster.State, target *stream) model.Content {
 	trees := tree.NewSerialStore(k.cluster.operator.Process.GetScheduler(), k.cluster.Bucket.Objects)
-	state := tree.RangeState{Root: k.state.Ranges[target.rangeIndex].Root}
+	state := tree.RangeState{Root: committed.Ranges[target.rangeIndex].Root}
 	content, err := readContent(context.Background(), trees, state, target.ID)
 	if err != nil {
 		k.cluster.Fail(checkRoot, "stream %d of range %d is unreadable: %v", target.index, target.rangeIndex, err)
@@ -290,12 +294,18 @@ func classifyMismatch(actual, expected model.Content) string {
 	return "points are missing"
 }
 
-// checkDeletion requires that every committed root stays readable.
+// checkDeletion requires that the roots of the chain's head stay readable, and each committed root that no rollback has lost.
 func (k *checker) checkDeletion(names []string) {
 	k.cluster.Log("the objects %v are deleted", names)
 	k.cluster.counts["deleted objects"] += len(names)
+	head := k.readChainHead()
 	for _, target := range k.streams {
-		k.readRoot(target)
+		if head != nil {
+			k.readRootIn(head, target)
+		}
+		if !k.isRolledBack() || !k.state.Permits(cluster.FormatVersion5) {
+			k.readRoot(target)
+		}
 	}
 	k.checkNamedSnapshots()
 }

@@ -18,6 +18,20 @@ func (c *Cluster) readNewestCheckpoint() (checkpoint.Entry, *cluster.State, erro
 	return newest, saved, err
 }
 
+// readChainHead returns nil if the replicas may have freed records by the config store alone, or if the head is of another generation.
+func (k *checker) readChainHead() *cluster.State {
+	_, head, err := k.cluster.readNewestCheckpoint()
+	if err != nil || head.Generation != k.state.Generation {
+		return nil
+	}
+	for index, r := range head.Ranges {
+		if k.lastVersion4State != nil && r.Flushed.Before(k.lastVersion4State.Ranges[index].Flushed) {
+			return nil
+		}
+	}
+	return head
+}
+
 // listOtherCheckpoints returns the readable checkpoints of the object store, and of all replicas but excluded.
 func (c *Cluster) listOtherCheckpoints(excluded *Replica) (states []*cluster.State) {
 	if _, saved, err := c.readNewestCheckpoint(); err == nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/restore"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
@@ -36,6 +37,16 @@ var restoreFaults = []fault{
 	makeRestoreFault("restore with a silent replica", (*Cluster).restoreWithSilentReplica),
 	makeRestoreFault("interrupted restore", (*Cluster).interruptRestore),
 	makeRestoreFault("restore after a rollback of etcd", (*Cluster).restoreAfterRollback),
+	makeRestoreFault("restore after a rollback of flushes without a checkpoint", func(c *Cluster) {
+		if c.loseFlushesWithoutCheckpoint() {
+			c.restoreUntilSuccessful()
+		}
+	}),
+	makeRestoreFault("outage of the checkpoints", func(c *Cluster) {
+		c.Bucket.RefusedPrefix = checkpoint.Prefix
+		c.Sleep(c.drawDowntime())
+		c.Bucket.RefusedPrefix = ""
+	}),
 	makeRestoreFault("restore after a move of the replicas", func(c *Cluster) { c.restoreAfterMove(c.loop.DrawDuration(0, 2*time.Second)) }),
 	makeFault("retention change", func(c *Cluster) {
 		c.startOperation(func() { _ = c.SetRetention(c.drawNode(), 24*time.Hour+c.Now()) })

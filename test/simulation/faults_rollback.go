@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,7 +11,11 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
 const (
@@ -18,6 +23,7 @@ const (
 	rollbackTimeout      = 6 * time.Second
 	rollbackPollInterval = 100 * time.Millisecond
 	countRollbacks       = "etcd rollbacks"
+	countLostObjects     = "deleted objects of rolled-back flushes"
 )
 
 func formatRollbackCount(version cluster.FormatVersion) string {
@@ -28,12 +34,8 @@ func formatRollbackCount(version cluster.FormatVersion) string {
 // The servers start on that state, one of them perhaps with an empty disk, before the operator restores.
 func (c *Cluster) restoreAfterRollback() {
 	earlier := c.GetState()
-	deadline := c.Now() + rollbackTimeout
-	for !c.isRefusedByAllReplicas(earlier) {
-		if c.Now() > deadline {
-			return
-		}
-		c.Sleep(rollbackPollInterval)
+	if !c.waitUntilRefused(earlier) {
+		return
 	}
 	if c.loop.DrawChance(0.5) {
 		c.damageDisk((*Replica).EmptyDisk)
@@ -41,6 +43,58 @@ func (c *Cluster) restoreAfterRollback() {
 	c.rollBackConfigStore(earlier)
 	c.Sleep(c.loop.DrawDuration(0, 3*time.Second))
 	c.restoreUntilSuccessful()
+}
+
+func (c *Cluster) waitUntilRefused(earlier *cluster.State) (isRefused bool) {
+	for deadline := c.Now() + rollbackTimeout; !c.isRefusedByAllReplicas(earlier); c.Sleep(rollbackPollInterval) {
+		if c.Now() > deadline {
+			return false
+		}
+	}
+	return true
+}
+
+// loseFlushesWithoutCheckpoint rolls etcd back past flushes that no checkpoint in the object store has. It then does what a garbage
+// collector does that misses the rollback: if the chain accepts its state, it deletes the objects of those flushes.
+func (c *Cluster) loseFlushesWithoutCheckpoint() (isRolledBack bool) {
+	if c.checker.readChainHead() == nil || !c.GetState().Permits(cluster.FormatVersion5) {
+		return false
+	}
+	c.Bucket.RefusedPrefix = checkpoint.Prefix
+	earlier, earlierObjects := c.GetState(), c.Bucket.ListObjects("")
+	c.Sleep(min(2*c.Settings.Node.FlushInterval, rollbackTimeout))
+	isRolledBack = c.waitUntilRefused(earlier)
+	var lostNames []string
+	for _, root := range c.GetState().ListRoots() {
+		for _, name := range tree.ListRootObjects(root) {
+			if !slices.ContainsFunc(earlierObjects, func(info objectstore.ObjectInfo) bool { return info.Name == name }) {
+				lostNames = append(lostNames, name)
+			}
+		}
+	}
+	if isRolledBack {
+		c.rollBackConfigStore(earlier)
+	}
+	if c.Bucket.RefusedPrefix = ""; !isRolledBack {
+		return false
+	}
+	collect := func(ctx context.Context, endpoint *network.Endpoint) error {
+		store, objects := c.openConfigStore(endpoint), c.OperatorHost.objectRoute.Connect(endpoint.Process, c.Bucket)
+		if err := store.Load(ctx); err != nil {
+			return err
+		}
+		state, err := store.ReadMarkedState(ctx)
+		if err != nil || !slices.EqualFunc(state.ListRoots(), earlier.ListRoots(), bytes.Equal) {
+			return err
+		}
+		if err := checkpoint.NewChain(endpoint.Process.GetScheduler(), objects).Save(ctx, state); err != nil {
+			return err
+		}
+		c.counts[countLostObjects] += len(lostNames)
+		return objects.Delete(ctx, lostNames)
+	}
+	_ = c.runCommand("collect", commandTimeout, collect) // Other faults can prevent it.
+	return true
 }
 
 // isRefusedByAllReplicas reports whether the checkpoint of each replica contradicts state at any revision.

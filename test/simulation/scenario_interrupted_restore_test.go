@@ -20,10 +20,11 @@ func TestScenarioRepeatedRestoreReportsTheLossThatAnInterruptedOneAccepted(t *te
 		config := replacingRestore
 		config.AcceptsDataLoss = true
 		// A command that is killed just before its report does not delete this object.
-		const lossObject = "unreported-loss"
+		var lossObject string
 		var content []byte
 		config.ReportResult = func(*restore.Result) {
-			for _, info := range c.Bucket.ListObjects(lossObject) {
+			for _, info := range c.Bucket.ListObjects("unreported-loss") {
+				lossObject = info.Name
 				content, _ = c.Bucket.Objects.ReadAt(t.Context(), info.Name, 0, int(info.Size))
 			}
 		}

@@ -124,3 +124,15 @@ func TestCheckerRejectsARootThatIsSentAfterAnEtcdRollback(t *testing.T) {
 		}))
 	}), "no node serves a rolled-back state")
 }
+
+func TestScenarioCollectionOfRolledBackFlushesLosesNoWrite(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		waitForFlushes(c)
+		c.isRestoring = true
+		if !c.loseFlushesWithoutCheckpoint() || c.counts[countLostObjects] == 0 {
+			c.Fail("the objects of a lost flush are deleted", "none was")
+		}
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+		c.isRestoring = false
+	})
+}

@@ -30,6 +30,9 @@ func (k *checker) observeRevision(entries []*mvccpb.KeyValue, revision int64, pr
 		return
 	}
 	k.state = next
+	if !next.Permits(cluster.FormatVersion5) {
+		k.lastVersion4State = next
+	}
 	if next.Generation == previous.Generation {
 		k.checkTransition(previous)
 	} else {

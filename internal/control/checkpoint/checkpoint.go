@@ -1,20 +1,19 @@
-// Package checkpoint keeps a copy of the cluster state in the object store.
+// Package checkpoint keeps a chain of copies of the cluster state in the object store.
 //
-// Invariant: the garbage collector saves the state that justifies a deletion
-// before it deletes, so every object that the newest checkpoint, or any later
-// state, refers to exists.
+// Invariant: each link of the chain descends from the previous one, and only a state that the chain includes permits
+// a deletion. So every object that the head refers to exists, and every later mutation is unfreed in its journal,
+// through any rollback of etcd. test/modelcheck/checkpoint_test.go has the model.
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
-	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -22,53 +21,135 @@ const (
 	// Prefix starts the name of every checkpoint and fence.
 	Prefix     = "checkpoints/"
 	nameFormat = Prefix + "%016x-%016x-%016x"
+	// linkFormat has the number of the link. It sorts after nameFormat, and before the next generation.
+	linkFormat = Prefix + "%016x-%016x-link-%016x"
+	// copyFormat adds the revision and a hash, so that the writers who compete for one link do not share a name.
+	copyFormat = linkFormat + "-%016x-%016x"
 )
 
 // Entry describes a checkpoint object. One with the revision 0 is a fence: it
-// holds no state, and stops the collectors of earlier generations.
+// holds no state, and stops the writers of earlier generations.
 type Entry struct {
 	objectstore.ObjectInfo
-	// Version has only the cluster ID, the generation and the revision.
+	// Version has only the cluster ID, the generation and the revision. For a link, that is the highest revision of its copies, or 1.
 	Version *cluster.State
+	// LinkNumber is zero outside a chain: before format version 5, and in a data backup.
+	LinkNumber uint64
+	// copies has the second copy of the link, and those of the writers that competed for it.
+	copies []objectstore.ObjectInfo
 }
 
 // IsFence reports whether the object holds no state.
 func (e Entry) IsFence() bool { return e.Version.Revision == 0 }
 
+func (e Entry) isInGeneration(state *cluster.State) bool {
+	return e.Version.ClusterID == state.ClusterID && e.Version.Generation == state.Generation
+}
+
 func formatName(state *cluster.State) string {
 	return fmt.Sprintf(nameFormat, state.ClusterID, state.Generation, state.Revision)
 }
 
-// List returns the checkpoints and fences of every cluster.
-func List(ctx context.Context, objects objectstore.Store) (entries []Entry, _ error) {
+func formatLinkName(state *cluster.State, linkNumber uint64) string {
+	return fmt.Sprintf(linkFormat, state.ClusterID, state.Generation, linkNumber)
+}
+
+func formatCopyName(state *cluster.State, linkNumber, hash uint64) string {
+	return fmt.Sprintf(copyFormat, state.ClusterID, state.Generation, linkNumber, state.Revision, hash)
+}
+
+// listObjects returns an Entry for each checkpoint and fence, and another for each copy of a link. It omits unfinished uploads.
+func listObjects(ctx context.Context, objects objectstore.Store) (entries, copies []Entry, _ error) {
 	for info, err := range objects.List(ctx, Prefix) {
 		if err != nil {
-			return nil, fmt.Errorf("list the checkpoints: %w", err)
+			return nil, nil, fmt.Errorf("list the checkpoints: %w", err)
 		}
-		version := new(cluster.State)
-		_, err := fmt.Sscanf(strings.TrimPrefix(info.Name, Prefix), "%x-%x-%x", &version.ClusterID, &version.Generation, &version.Revision)
-		if err == nil && formatName(version) == info.Name { // Not an unfinished upload.
-			entries = append(entries, Entry{info, version})
+		entry, hash := Entry{ObjectInfo: info, Version: &cluster.State{Revision: 1}}, uint64(0)
+		version := entry.Version
+		// At most one scan reaches the third field. The comparisons validate the whole name.
+		_, _ = fmt.Sscanf(info.Name, copyFormat, &version.ClusterID, &version.Generation, &entry.LinkNumber, &version.Revision, &hash)
+		_, _ = fmt.Sscanf(info.Name, nameFormat, &version.ClusterID, &version.Generation, &version.Revision)
+		switch info.Name {
+		case formatName(version), formatLinkName(version, entry.LinkNumber):
+			entries = append(entries, entry)
+		case formatCopyName(version, entry.LinkNumber, hash):
+			copies = append(copies, entry)
 		}
 	}
-	return entries, nil
+	return entries, copies, nil
+}
+
+// List returns the checkpoints and fences of every cluster.
+func List(ctx context.Context, objects objectstore.Store) ([]Entry, error) {
+	entries, copies, err := listObjects(ctx, objects)
+	return attachCopies(entries, copies), err
+}
+
+// attachCopies omits a copy without its link, which a writer is about to create. If the
+// generation has no other checkpoint, that link may instead be lost, so it gets an entry.
+func attachCopies(entries, copies []Entry) []Entry {
+	listed, entries := entries, slices.Clone(entries)
+	for _, copied := range copies {
+		linkName := formatLinkName(copied.Version, copied.LinkNumber)
+		index := slices.IndexFunc(entries, func(entry Entry) bool { return entry.Name == linkName })
+		if index < 0 {
+			if slices.ContainsFunc(listed, func(entry Entry) bool { return entry.isInGeneration(copied.Version) && !entry.IsFence() }) {
+				continue
+			}
+			index = len(entries)
+			entries = append(entries, Entry{ObjectInfo: objectstore.ObjectInfo{Name: linkName, Size: copied.Size}, Version: copied.Version, LinkNumber: copied.LinkNumber})
+		}
+		link := &entries[index]
+		link.copies = append(link.copies, copied.ObjectInfo)
+		if copied.Version.Revision > link.Version.Revision {
+			link.Version = copied.Version
+		}
+	}
+	return entries
 }
 
 // ErrDamaged means that a checkpoint exists and cannot be decoded.
 var ErrDamaged = errors.New("the checkpoint is damaged")
 
-// Read returns the state in a checkpoint.
+// Read returns the state in a checkpoint. If its link is unreadable, the result descends from all copies, and so from the link.
 func Read(ctx context.Context, objects objectstore.Store, entry Entry) (*cluster.State, error) {
-	data, err := objects.ReadAt(ctx, entry.Name, 0, int(entry.Size))
+	state, linkError := readObject(ctx, objects, entry.ObjectInfo)
+	if linkError == nil {
+		return state, nil
+	}
+	return readCopies(ctx, objects, entry, linkError)
+}
+
+func readCopies(ctx context.Context, objects objectstore.Store, entry Entry, linkError error) (newest *cluster.State, _ error) {
+	if len(entry.copies) == 0 {
+		return nil, linkError
+	}
+	for _, info := range entry.copies {
+		state, err := readObject(ctx, objects, info)
+		if errors.Is(err, ErrDamaged) && !errors.Is(linkError, objectstore.ErrNotFound) {
+			return nil, linkError // A retry may read the link.
+		}
+		if err == nil {
+			newest, err = selectDescendant(state, cmp.Or(newest, state))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read a copy of object %q: %w", entry.Name, err)
+		}
+	}
+	return newest, nil
+}
+
+func readObject(ctx context.Context, objects objectstore.Store, info objectstore.ObjectInfo) (*cluster.State, error) {
+	data, err := objects.ReadAt(ctx, info.Name, 0, int(info.Size))
 	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) { // An empty object has no range.
 		return nil, err
 	}
 	state, err := configstore.DecodeCheckpoint(data)
 	if errors.Is(err, configstore.ErrUnsupportedVersion) {
-		return nil, fmt.Errorf("read object %q: %w", entry.Name, err)
+		return nil, fmt.Errorf("read object %q: %w", info.Name, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read object %q: %w: %w", entry.Name, ErrDamaged, err)
+		return nil, fmt.Errorf("read object %q: %w: %w", info.Name, ErrDamaged, err)
 	}
 	return state, nil
 }
@@ -76,130 +157,83 @@ func Read(ctx context.Context, objects objectstore.Store, entry Entry) (*cluster
 // FindNewest returns the newest of entries that is not a fence.
 func FindNewest(entries []Entry) (newest Entry, isFound bool) {
 	for _, entry := range entries {
-		if !entry.IsFence() && (!isFound || cluster.CompareVersions(entry.Version, newest.Version) > 0) {
+		if !entry.IsFence() && (!isFound || compareEntries(entry, newest) > 0) {
 			newest, isFound = entry, true
 		}
 	}
 	return newest, isFound
 }
 
-// ReadSavedRevision returns the revision of the newest checkpoint of the cluster and the generation
-// of state. It returns 0 if there is none, or if a restore, which may not have seen it, has begun.
-func ReadSavedRevision(ctx context.Context, objects objectstore.Store, state *cluster.State) (revision int64, _ error) {
+func compareEntries(a, b Entry) int {
+	return cmp.Or(cmp.Compare(a.Version.Generation, b.Version.Generation), cmp.Compare(a.LinkNumber, b.LinkNumber),
+		cmp.Compare(a.Version.Revision, b.Version.Revision))
+}
+
+// selectDescendant returns the one of a and b that descends from the other. It fails if they have diverged.
+func selectDescendant(a, b *cluster.State) (*cluster.State, error) {
+	if a.Revision < b.Revision {
+		a, b = b, a
+	}
+	err := a.CheckSucceeds(b)
+	if err == nil && a.Revision == b.Revision {
+		err = b.CheckSucceeds(a)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; after a rollback of etcd, run 'phasordb restore --replace'", err)
+	}
+	return a, nil
+}
+
+// ReadVersion4Revision returns the revision of the newest checkpoint of the generation of state, among those outside a chain.
+// It returns 0 if there is none, or if a restore, which may not have seen it, has begun.
+func ReadVersion4Revision(ctx context.Context, objects objectstore.Store, state *cluster.State) (revision int64, _ error) {
 	entries, err := List(ctx, objects)
+	if err != nil || checkFence(entries, state) != nil {
+		return 0, err
+	}
 	for _, entry := range entries {
-		switch {
-		case entry.Version.ClusterID != state.ClusterID:
-		case entry.Version.Generation > state.Generation:
-			return 0, nil
-		case entry.Version.Generation == state.Generation:
+		if entry.isInGeneration(state) && entry.LinkNumber == 0 {
 			revision = max(revision, entry.Version.Revision)
 		}
 	}
-	return revision, err
+	return revision, nil
 }
 
-// Save stores state, and deletes the older checkpoints of its generation. It fails
+// Save stores state outside a chain, and deletes the older checkpoints of its generation. It fails
 // if a restore has begun a later generation, which may not have seen this checkpoint.
 func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
-	if state.IsPartial {
-		return fmt.Errorf("save a checkpoint: the state of revision %d lacks the roots of other nodes", state.Revision)
-	}
 	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
-		return fmt.Errorf("save a checkpoint: %w", err)
+		return err
 	}
-	return deleteObsolete(ctx, objects, state)
+	entries, _, err := listObjects(ctx, objects)
+	if err := cmp.Or(err, checkFence(entries, state)); err != nil {
+		return err
+	}
+	return deleteObsolete(ctx, objects, entries, Entry{Version: state})
 }
 
-// SaveInHistory is Save for a running node, which can miss a rollback of etcd. It fails if state has diverged from
-// the newest checkpoint of its generation, which is the evidence that the objects of the lost flushes are in use.
-func SaveInHistory(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
-	if err := checkStoredHistory(ctx, objects, state); err != nil {
-		return fmt.Errorf("save a checkpoint: %w", err)
-	}
-	return Save(ctx, objects, state)
-}
-
-func checkStoredHistory(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
-	var missingName string
-	for {
-		entries, err := List(ctx, objects)
-		newest, isFound := FindNewest(slices.DeleteFunc(entries, func(entry Entry) bool {
-			return entry.Version.ClusterID != state.ClusterID || entry.Version.Generation != state.Generation
-		}))
-		if err != nil || !isFound {
-			return err
+// checkFence fails if entries show a later generation than that of state.
+func checkFence(entries []Entry, state *cluster.State) error {
+	for _, entry := range entries {
+		switch {
+		case entry.Version.ClusterID != state.ClusterID || entry.Version.Generation <= state.Generation:
+		case entry.IsFence():
+			return fmt.Errorf("object %q shows that a restore is superseding generation %d; if that restore was abandoned, delete the object",
+				entry.Name, state.Generation)
+		default:
+			return fmt.Errorf("object %q shows that a restore has superseded generation %d", entry.Name, state.Generation)
 		}
-		stored, err := Read(ctx, objects, newest)
-		switch isMissing := errors.Is(err, objectstore.ErrNotFound); {
-		case isMissing && newest.Name != missingName:
-			missingName = newest.Name // A newer one has replaced it, unless the next listing has it too.
-			continue
-		case isMissing, errors.Is(err, ErrDamaged):
-			return nil // Only a Save replaces it.
-		case err == nil:
-			err = checkSameHistory(state, stored)
-		}
-		if err != nil {
-			return fmt.Errorf("compare with object %q: %w", newest.Name, err)
-		}
-		return nil
-	}
-}
-
-// checkSameHistory fails unless the newer of state and saved descends from the other.
-func checkSameHistory(state, saved *cluster.State) error {
-	newer, older := state, saved
-	if state.Revision < saved.Revision {
-		newer, older = saved, state
-	}
-	if err := newer.CheckSucceeds(older); err != nil {
-		return fmt.Errorf("%w; after a rollback of etcd, run 'phasordb restore --replace'", err)
 	}
 	return nil
 }
 
-// NewSaver returns a SaveInHistory that uploads no state unless it is newer than the last one,
-// but checks for a later generation on every call. It is safe for concurrent use.
-func NewSaver(scheduler task.Scheduler, objects objectstore.Store) func(context.Context, *cluster.State) error {
-	mutex := scheduler.NewMutex()
-	var saved *cluster.State
-	return func(ctx context.Context, state *cluster.State) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if saved != nil {
-			if err := checkSameHistory(state, saved); err != nil {
-				return fmt.Errorf("save a checkpoint: %w", err)
-			}
-			if state.Revision <= saved.Revision {
-				return deleteObsolete(ctx, objects, state)
-			}
-		}
-		err := SaveInHistory(ctx, objects, state)
-		if err == nil {
-			saved = state
-		}
-		return err
-	}
-}
-
-// deleteObsolete deletes the checkpoints before state, or fails if a later generation exists.
-// It keeps those of earlier generations, which may be the only record of data that a restore left out.
-func deleteObsolete(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
-	entries, err := List(ctx, objects)
-	if err != nil {
-		return err
-	}
+// deleteObsolete deletes the entries of the generation of head that precede it. It keeps those
+// of earlier generations, which may be the only record of data that a restore left out.
+func deleteObsolete(ctx context.Context, objects objectstore.Store, entries []Entry, head Entry) error {
 	var obsolete []string
 	for _, entry := range entries {
-		switch {
-		case entry.Version.ClusterID != state.ClusterID:
-		case entry.Version.Generation > state.Generation && entry.IsFence():
-			return fmt.Errorf("object %q shows that a restore is superseding generation %d; if that restore was abandoned, delete the object",
-				entry.Name, state.Generation)
-		case entry.Version.Generation > state.Generation:
-			return fmt.Errorf("object %q shows that a restore has superseded generation %d", entry.Name, state.Generation)
-		case entry.Version.Generation == state.Generation && entry.Version.Revision < state.Revision:
+		isPartOfHead := head.LinkNumber > 0 && entry.LinkNumber == head.LinkNumber
+		if entry.isInGeneration(head.Version) && compareEntries(entry, head) < 0 && !isPartOfHead {
 			obsolete = append(obsolete, entry.Name)
 		}
 	}

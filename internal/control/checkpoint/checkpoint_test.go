@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"encoding/hex"
-	"errors"
 	"reflect"
 	"testing"
 	"time"
@@ -11,9 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
-	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func newTestState(revision int64) *cluster.State {
@@ -64,22 +61,6 @@ func TestVersion1IsReadAndEveryDamagedByteIsDetected(t *testing.T) {
 	}
 }
 
-func TestSaverFailsAfterAFenceAlthoughTheRevisionIsUnchanged(t *testing.T) {
-	objects := memory.New()
-	save := NewSaver(task.System, objects)
-	for range 2 {
-		if err := save(t.Context(), newTestState(10)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := Fence(t.Context(), objects, 7, 2); err != nil {
-		t.Fatal(err)
-	}
-	if err := save(t.Context(), newTestState(10)); err == nil {
-		t.Fatal("save of generation 1 succeeded after the fence of generation 2")
-	}
-}
-
 func TestSaveKeepsTheCheckpointOfAnEarlierGeneration(t *testing.T) {
 	objects, restored := memory.New(), newTestState(5)
 	restored.Generation++
@@ -92,53 +73,4 @@ func TestSaveKeepsTheCheckpointOfAnEarlierGeneration(t *testing.T) {
 	require.Equal(t, formatName(newTestState(10)), entries[0].Name)
 	newest, _ := FindNewest(entries)
 	require.Equal(t, formatName(restored), newest.Name)
-}
-
-// newWrittenState returns a state whose last transaction is one of writer.
-func newWrittenState(writer cluster.WriterID, revision int64) *cluster.State {
-	state := newTestState(revision)
-	state.FormatVersion, state.Writers = cluster.FormatVersion3, cluster.VersionVector{writer: revision}
-	return state
-}
-
-func TestSaverRefusesAStateOfARolledBackHistory(t *testing.T) {
-	for _, revision := range []int64{19, 20, 21} {
-		objects := memory.New()
-		save := NewSaver(task.System, objects)
-		require.NoError(t, save(t.Context(), newWrittenState(1, 20)))
-		rolledBack := newWrittenState(2, revision)
-		require.ErrorContains(t, NewSaver(task.System, objects)(t.Context(), rolledBack), "went backward")
-		require.ErrorContains(t, save(t.Context(), rolledBack), "went backward")
-		entries, err := List(t.Context(), objects)
-		require.NoError(t, err)
-		require.Len(t, entries, 1)
-		stored, err := Read(t.Context(), objects, entries[0])
-		require.NoError(t, err)
-		require.Equal(t, newWrittenState(1, 20), stored)
-	}
-}
-
-func TestSaveInHistoryAcceptsAnyOrderAndReplacesADamagedCheckpoint(t *testing.T) {
-	objects := memory.New()
-	require.NoError(t, objects.Put(t.Context(), formatName(newTestState(5)), []byte("damaged")))
-	for _, revision := range []int64{10, 30, 20, 30} {
-		require.NoError(t, SaveInHistory(t.Context(), objects, newWrittenState(1, revision)))
-	}
-	entries, err := List(t.Context(), objects)
-	require.NoError(t, err)
-	require.Len(t, entries, 1)
-}
-
-func TestSaverRefusesARollbackOfAFlushWithoutACheckpoint(t *testing.T) {
-	save := NewSaver(task.System, memory.New())
-	require.NoError(t, save(t.Context(), newWrittenState(1, 10)))
-	// Only the replicas have saved flushed.
-	flushed, rolledBack := newWrittenState(1, 11), newWrittenState(2, 12)
-	rolledBack.Writers[1] = 10
-	require.Error(t, rolledBack.CheckSucceeds(flushed))
-	var err error
-	if save(t.Context(), rolledBack) == nil {
-		err = errors.New("the collector may delete by the rolled-back state")
-	}
-	expectedfailure.RequireFailure(t, err, "may delete")
 }

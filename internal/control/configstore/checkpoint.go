@@ -40,6 +40,9 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 		for _, snapshot := range state.ListSnapshots() {
 			ok = ok && yield([]byte(snapshotPrefix+snapshot.Name), []byte(encodeSnapshot(snapshot)))
 		}
+		for _, entry := range listProgressEntries(state) {
+			ok = ok && yield([]byte(entry[0]), []byte(entry[1]))
+		}
 		var key, value []byte
 		for _, id := range slices.Sorted(maps.Keys(state.Writers)) {
 			value = strconv.AppendInt(value[:0], state.Writers[id], 10)
@@ -57,7 +60,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
 	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.Snapshots) +
-		len(state.Writers) + len(state.UnknownKeys)
+		len(state.Writers) + len(state.UnknownKeys) + len(listProgressEntries(state))
 	for _, r := range state.Ranges {
 		entryCount += int(min(r.Epoch, 1))
 	}

@@ -136,7 +136,7 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 }
 
 func isUnknownKey(key string) bool {
-	return key != clusterKey && key != settingsKey && !strings.HasPrefix(key, writerPrefix) &&
+	return key != clusterKey && key != settingsKey && !strings.HasPrefix(key, writerPrefix) && !strings.HasPrefix(key, savedPrefix) &&
 		!strings.HasPrefix(key, quarantinePrefix) && !strings.HasPrefix(key, snapshotPrefix) &&
 		!isRangeKey(key) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
 }
@@ -168,6 +168,8 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		// Later keys have superseded it.
 	case isDeleted:
 		err = errors.New("the key was deleted")
+	case strings.HasPrefix(key, savedPrefix):
+		err = applyProgress(&state.Checkpointed, entry)
 	case strings.HasPrefix(key, rangePrefix):
 		err = applyRange(state, key[len(rangePrefix):], entry)
 	case strings.HasPrefix(key, transferPrefix):

@@ -107,7 +107,7 @@ func (r *Restore) Discard(ctx context.Context) error {
 	}
 	var deletions []etcd.Operation
 	prefixes := []string{
-		journalPrefix, rangePrefix, transferPrefix, rootPrefix, replicaPrefix, quarantinePrefix, snapshotPrefix, writerPrefix,
+		journalPrefix, rangePrefix, transferPrefix, rootPrefix, replicaPrefix, quarantinePrefix, snapshotPrefix, savedPrefix, writerPrefix,
 	}
 	for _, prefix := range prefixes {
 		deletions = append(deletions, etcd.Operation{Kind: etcd.DeletePrefix, Key: prefix})

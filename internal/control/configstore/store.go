@@ -5,6 +5,7 @@ package configstore
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
@@ -22,6 +23,8 @@ type Store struct {
 	mirror    *mirror
 	writers   *writerPool
 	migrate   Migration // It is nil outside a server.
+	// checkpointDuration is the time.Duration of the last checkpoint of AdvanceCheckpointedRevision.
+	checkpointDuration atomic.Int64
 	// lifetime is the context of the mirror's tasks. Close ends it.
 	lifetime context.Context
 	cancel   context.CancelFunc

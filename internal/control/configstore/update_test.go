@@ -142,7 +142,8 @@ func TestDelayedTransactionIsRefused(t *testing.T) {
 		"creation of a journal after its deletion": func(s testStore) {
 			state, creation := s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 3}}}
 			require.NoError(s.t, s.Commit(s.t.Context(), state, creation))
-			s.update(cluster.BeginSeal(3), cluster.DecideEnd(3, 0), cluster.DeleteReleasedJournals)
+			s.update(cluster.BeginSeal(3), cluster.DecideEnd(3, 0))
+			s.update(cluster.DeleteReleasedJournals(s.Snapshot()))
 			s.requireRefused(state, creation)
 			require.NoError(s.t, s.Commit(s.t.Context(), s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 4}}}))
 			if !s.Snapshot().IsOpen(4) {
@@ -219,7 +220,7 @@ func fillRequests(t *testing.T, s testStore) {
 	creations := makeCreations(3*maxTransactionComparisons, "")
 	require.NoError(t, s.Commit(t.Context(), s.Snapshot(), creations))
 	require.Len(t, s.Snapshot().Journals, 2+len(creations))
-	s.update(cluster.DeleteReleasedJournals)
+	s.update(cluster.DeleteReleasedJournals(s.Snapshot()))
 	require.Len(t, s.Snapshot().Journals, 2)
 }
 

@@ -5,10 +5,12 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
 
@@ -93,12 +95,16 @@ func TestDeletedStreamsStayReadableUntilTheirQueryEnds(t *testing.T) {
 	if actual := s.verifyRoots().PointCount; actual != 5*100*streamsPerRange {
 		t.Fatalf("the query reaches %d points, expected all of its range", actual)
 	}
-	if actual := s.listObjects(s.nodes[1].id.String()); len(actual) > 0 {
+	// The catalogs of the last flush remain, because they record the deletions.
+	listEarlierObjects := func(prefix string) []objectstore.ObjectInfo {
+		return slices.DeleteFunc(s.listObjects(prefix), func(info objectstore.ObjectInfo) bool { return strings.Contains(info.Name, "/5-") })
+	}
+	if actual := listEarlierObjects(s.nodes[1].id.String()); len(actual) > 0 {
 		t.Errorf("objects %v remain, which the query does not reach", actual)
 	}
 	s.nodes[0].queries = nil
 	s.collectUntilIdle(collector)
-	if actual := s.listObjects(""); len(actual) > 0 {
+	if actual := listEarlierObjects(""); len(actual) > 0 {
 		t.Errorf("objects %v remain, expected none", actual)
 	}
 }

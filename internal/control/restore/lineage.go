@@ -35,9 +35,45 @@ func (c candidate) checkSucceeds(other candidate) error {
 	return err
 }
 
-// chooseBase returns the candidate that descends from all others. After a rollback of etcd there can be
-// none. It then returns the one that descends from the most, with a risk for each of the others.
-func chooseBase(candidates []candidate) (base candidate, risks []string) {
+// chooseBase returns the candidate that descends from all others, which knows the most about seals and disks. After a rollback
+// of etcd there can be none. The base is then head, the object store's checkpoint, because the journals have all later writes.
+func chooseBase(candidates []candidate, head *cluster.State) (base candidate, risks []string) {
+	base, risks = chooseByDescent(candidates)
+	mayHaveLaterFrees := func(other candidate) bool { return !head.PermitsDeletionsOf(other.state) }
+	if len(risks) == 0 || head == nil || slices.ContainsFunc(candidates, mayHaveLaterFrees) {
+		return base, risks
+	}
+	risks = nil
+	for _, other := range candidates {
+		if other.state == head {
+			base = other
+		} else if other.hasWritesBelow(head) {
+			risks = append(risks, fmt.Sprintf("the states of the object store and of %s have diverged, and the first has flushed "+
+				"an epoch of which the second has writes", other.source))
+		}
+	}
+	return base, risks
+}
+
+// hasWritesBelow reports whether c is a disk of another history than head, with writes of an epoch that head
+// would not replay. Each history can have given that epoch to another journal.
+func (c candidate) hasWritesBelow(head *cluster.State) bool {
+	if c.disk == nil || c.state.CheckSucceeds(head) == nil || head.CheckSucceeds(c.state) == nil {
+		return false
+	}
+	for _, journal := range c.disk.journals {
+		for position, index := range journal.Ranges {
+			if int(index) < len(head.Ranges) && journal.Epochs[position] < head.Ranges[index].GetOldestEpoch() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// chooseByDescent is chooseBase without a chain, as at format version 4, or with an outdated
+// copy of the object store. If no candidate descends from all others, it returns the one that descends from the most, with a risk for each of the others.
+func chooseByDescent(candidates []candidate) (base candidate, risks []string) {
 	compareNewestFirst := func(a, b candidate) int { return cluster.CompareVersions(b.state, a.state) }
 	for index, next := range slices.SortedStableFunc(slices.Values(candidates), compareNewestFirst) {
 		if nextRisks := describeDivergences(next, candidates); index == 0 || len(nextRisks) < len(risks) {

@@ -30,10 +30,36 @@ func listCandidates(disks map[cluster.ReplicaID]*disk) (candidates []candidate) 
 func TestRolledBackStateWithAHigherRevisionIsARiskAndNotTheBase(t *testing.T) {
 	expected, disks := newTestCluster()
 	stored := candidate{state: rollBackFlush(expected), source: "the object store"}
-	base, risks := chooseBase(append(listCandidates(disks), stored))
+	base, risks := chooseByDescent(append(listCandidates(disks), stored))
 	require.Same(t, expected, base.state)
 	require.Len(t, risks, 1)
 	require.Contains(t, risks[0], "the object store have diverged")
+}
+
+func TestHeadOfTheChainIsTheBaseOfDivergedStates(t *testing.T) {
+	for name, test := range map[string]struct {
+		change       func(head, lost *cluster.State)
+		expectedRisk string
+	}{
+		"lost flush":      {func(_, _ *cluster.State) {}, ""},
+		"version 4":       {func(head, lost *cluster.State) { lost.FormatVersion = cluster.FormatVersion4 }, "have diverged: in the first"},
+		"outdated store":  {func(head, lost *cluster.State) { lost.Checkpointed.Revision = head.Revision + 1 }, "have diverged: in the first"},
+		"reissued epochs": {func(head, _ *cluster.State) { head.Ranges[0] = &cluster.Range{Epoch: 9, Owner: 5} }, "has flushed an epoch"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, disks := newTestCluster()
+			head := rollBackFlush(lost)
+			lost.Writers[1], head.Writers[2] = lost.Revision, head.Revision
+			test.change(head, lost)
+			base, risks := chooseBase(append(listCandidates(disks), candidate{state: head, source: "the object store"}), head)
+			if test.expectedRisk != "" {
+				require.Contains(t, strings.Join(risks, "\n"), test.expectedRisk)
+				return
+			}
+			require.Same(t, head, base.state)
+			require.Empty(t, risks)
+		})
+	}
 }
 
 func TestOnlyANewDiskMayHaveARolledBackState(t *testing.T) {
@@ -41,7 +67,7 @@ func TestOnlyANewDiskMayHaveARolledBackState(t *testing.T) {
 		expected, disks := newTestCluster()
 		diverged := disks[getReplicaID(2)]
 		diverged.id, diverged.checkpoint = diskID, rollBackFlush(expected)
-		base, risks := chooseBase(listCandidates(disks))
+		base, risks := chooseByDescent(listCandidates(disks))
 		require.Same(t, expected, base.state)
 		require.Len(t, risks, expectedRiskCount)
 	}

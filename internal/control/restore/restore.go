@@ -1,10 +1,8 @@
 // Package restore rebuilds a lost config store.
 //
-// Whoever deletes data first saves the state that justifies it: a replica on its
-// disk, and the garbage collector in the object store. So the newest saved state
-// refers only to data that exists, and every later write is still in a journal.
-// A restore starts from that state, whatever the age of the backup. A state is the newest
-// only if it descends from all others, because a rollback of etcd forks the history.
+// Only the chain of checkpoints in the object store permits a deletion. So its head, and each state that descends from it,
+// refers only to data that exists, and every later write is still in a journal. A restore starts from such a state,
+// whatever the age of the backup. At format version 4, a replica frees by its own checkpoint, which that state must include too.
 //
 // Invariant: a restore that is refused leaves the object store, the replicas' disks
 // and a used config store as they were.
@@ -86,8 +84,8 @@ type restorer struct {
 	config           Config
 
 	result Result
-	// unreported is the loss that an interrupted restore has accepted.
-	unreported acceptedLoss
+	// unreported has the losses that interrupted restores have accepted, by the name of their objects.
+	unreported map[string]acceptedLoss
 	// candidates has every saved state that was read, and divergences a risk for each that result.Base does not replace.
 	candidates  []candidate
 	divergences []string
@@ -101,11 +99,10 @@ type restorer struct {
 	// storedVersion is the version of the object store's newest checkpoint, or nil.
 	// stored is that checkpoint, or nil if it is unreadable.
 	storedVersion, stored *cluster.State
+	storedName            string
 	hasFenced             bool
 	// hasFormerReplica reports that a replica with a checkpoint of this cluster has answered.
 	hasFormerReplica bool
-	// hasAllRoots reports that the object store has every root of result.Base.
-	hasAllRoots bool
 	// ancestor is result.Base, or its common ancestor with stored if the object store lacks some of its roots.
 	// The result continues no later data backup.
 	ancestor *cluster.State
@@ -123,11 +120,15 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := r.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.readUnreportedLoss(ctx); err != nil {
+	if err := r.readUnreportedLosses(ctx); err != nil {
 		return nil, err
 	}
 	r.offerState(candidate{state: config.Backup, source: "the backup"})
 	if err := r.readObjectStore(ctx); err != nil {
+		return nil, err
+	}
+	chain := checkpoint.NewChain(r.scheduler, r.objects)
+	if err := chain.CheckStore(ctx); err != nil {
 		return nil, err
 	}
 	acceptTarget := func(current *cluster.State) error { return r.acceptTarget(ctx, current) }
@@ -151,14 +152,14 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := checkpoint.RecordSuccession(ctx, r.objects, r.result.State, r.ancestor); err != nil {
 		return nil, err
 	}
-	if err := checkpoint.Save(ctx, r.objects, r.result.State); err != nil {
+	if err := chain.Save(ctx, r.result.State); err != nil {
 		return nil, err
 	}
 	if err := r.registerSavedNodes(ctx, dependencies.ConfigStore); err != nil {
 		slog.Warn("the status will not list the nodes that do not return", "error", err)
 	}
-	// After an accepted loss of roots, nodes must start without them, even if they spell the URL differently.
-	if digest := config.StoreLocationDigest; digest != "" && r.hasAllRoots {
+	// Nodes accept missing objects only at a recorded location.
+	if digest := config.StoreLocationDigest; digest != "" {
 		if err := replacement.AddStoreLocation(ctx, r.result.State, digest); err != nil {
 			return nil, err
 		}
@@ -277,7 +278,7 @@ func (r *restorer) offerState(offered candidate) {
 			r.candidates[index].compareWithReplaced(r.replaced)
 		}
 	}
-	base, divergences := chooseBase(r.candidates)
+	base, divergences := chooseBase(r.candidates, r.stored)
 	r.result.Base, r.result.Source = base.state, base.source
 	r.divergences = divergences
 }
@@ -289,7 +290,7 @@ func (r *restorer) readObjectStore(ctx context.Context) error {
 		return err
 	}
 	newest, isFound := checkpoint.FindNewest(entries)
-	if !isFound || (r.storedVersion != nil && cluster.CompareVersions(newest.Version, r.storedVersion) <= 0) {
+	if !isFound || newest.Name == r.storedName {
 		return nil
 	}
 	if r.hasFenced && newest.Version.Generation >= r.generation {
@@ -304,7 +305,7 @@ func (r *restorer) readObjectStore(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	r.storedVersion, r.stored = newest.Version, state
+	r.storedName, r.storedVersion, r.stored = newest.Name, cmp.Or(state, newest.Version), state
 	r.offerState(candidate{state: state, source: "the object store"})
 	return nil
 }
@@ -329,14 +330,15 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	if err != nil {
 		return fmt.Errorf("verify the roots of the restored state: %w", err)
 	}
-	r.ancestor, r.hasAllRoots = base, len(rootRisks) == 0
-	if !r.hasAllRoots {
+	r.ancestor = base
+	if len(rootRisks) > 0 {
 		r.ancestor = findCommonAncestor(base, cmp.Or(r.stored, base))
 	}
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))
 	state, journalRisks := planState(verified, answers, r.generation, placeholder)
 	risks = slices.Concat(risks, r.describeMissingGeneration(base), r.divergences, rootRisks, journalRisks, r.describeSilentReplacements(answers))
-	risks = r.unreported.mergeRisks(risks)
+	unreported := r.getUnreportedLoss(base)
+	risks = unreported.mergeRisks(risks)
 	state.Revision = firstRevision
 	state.FormatVersion = r.formatVersion
 	if r.replaced != nil {
@@ -345,7 +347,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	state.GenerationID = uint64(placeholder)
 	r.result.DisabledRetention = 0
 	if len(risks) > 0 {
-		r.result.DisabledRetention = cmp.Or(base.Settings.Retention, r.unreported.retention)
+		r.result.DisabledRetention = cmp.Or(base.Settings.Retention, unreported.retention)
 		state.Settings.Retention = 0 // A lost state may have had a longer one.
 	}
 	r.result.State, r.result.Risks = state, risks

@@ -74,7 +74,7 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 			risks = append(risks, rootRisks...)
 		}
 	}
-	return r.checkRisks(r.unreported.mergeRisks(risks))
+	return r.checkRisks(r.getUnreportedLoss(current).mergeRisks(risks))
 }
 
 // describeMissingGeneration returns a risk if the restore that began the generation of state used another object store.

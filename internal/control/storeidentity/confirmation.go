@@ -41,6 +41,7 @@ type Confirmation struct {
 	journal      cluster.JournalID
 	// previousLocations has the digests of the locations from which the store has just moved.
 	previousLocations []string
+	move              *moveCheck
 
 	mutex       sync.Mutex
 	isConfirmed bool

@@ -4,14 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"net/url"
 	"path"
 	"slices"
 	"time"
-
-	"github.com/phasordb/phasordb/internal/cluster"
 )
 
 const locationRecordingTimeout = 10 * time.Second
@@ -31,8 +27,9 @@ func DigestLocation(storeURL string) string {
 	return hex.EncodeToString(digest[:8])
 }
 
-// checkMovedStore requires every root if the cluster has used only other locations. The objects alone
-// cannot distinguish an interrupted copy that has the newest checkpoint from a damaged original.
+// checkMovedStore requires every object of the ranges and the snapshots, if the cluster has used only other locations.
+// The objects alone cannot distinguish an interrupted copy that has the newest checkpoint from a damaged original.
+// That check can take hours, so it continues between attempts.
 func (c *Confirmation) checkMovedStore(ctx context.Context) (previousLocations []string, _ error) {
 	if c.dependencies.LocationDigest == "" {
 		return nil, nil
@@ -41,14 +38,10 @@ func (c *Confirmation) checkMovedStore(ctx context.Context) (previousLocations [
 	if err != nil || len(known) == 0 || slices.Contains(known, c.dependencies.LocationDigest) {
 		return nil, err
 	}
-	state, err := c.dependencies.ConfigStore.ReadState(ctx)
-	if err == nil {
-		err = checkLaterRoots(ctx, c.dependencies, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
+	if c.move == nil {
+		c.move = &moveCheck{dependencies: c.dependencies, journal: c.journal}
 	}
-	if errors.Is(err, ErrWrongStore) {
-		err = fmt.Errorf("--object-store has changed, so complete the copy, or repair the previous store first: %w", err)
-	}
-	return known, err
+	return known, c.move.waitForResult(ctx)
 }
 
 // RecordLocation must follow a successful Attempt, in the same task.

@@ -92,13 +92,13 @@ func checkIncompleteCopyIsRefused(t *testing.T, copyURL, missingObject string, r
 	return nil
 }
 
-func TestIncompleteCopyAtTheSameURLIsRefused(t *testing.T) {
+func TestKnownIssueIncompleteCopyAtTheSameURL(t *testing.T) {
 	require.NoError(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "last-0", originalStoreURL))
 	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, originalStoreURL, "last-0", originalStoreURL), "was accepted")
 }
 
 func TestCopyWithoutAnObjectBelowTheRootsIsRefused(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "first-0", originalStoreURL), "was accepted")
+	require.NoError(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "first-0", originalStoreURL))
 }
 
 // No location is recorded before the first start after an upgrade, or after a restore that accepted the loss of a root.

@@ -148,5 +148,6 @@ func (s *Store) rewriteUnlessReleased(ctx context.Context, stored *storedSegment
 func (s *Store) isReleased(stored *storedSegment) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.releaseState.SkipReleased(stored.unreleased, stored.last)) == 0
+	released := s.releases.Advance(s.releaseState)
+	return released != nil && len(released.SkipReleased(stored.unreleased, stored.last)) == 0
 }

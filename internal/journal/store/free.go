@@ -117,15 +117,16 @@ func (s *Store) computeOutlines(segments []*storedSegment) (failure error) {
 func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, version int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.freeReleasedPrefixes()
+	released := s.releases.Advance(s.releaseState)
+	s.freeReleasedPrefixes(released)
 	var spans pb.FreedSpans
 	for _, j := range s.listJournals() {
 		// Backward, because freeing removes the element.
 		for _, stored := range slices.Backward(j.segments) {
-			if stored.outline == nil {
+			if stored.outline == nil || released == nil {
 				continue
 			}
-			if stored.unreleased = s.releaseState.SkipReleased(stored.unreleased, stored.last); len(stored.unreleased) == 0 {
+			if stored.unreleased = released.SkipReleased(stored.unreleased, stored.last); len(stored.unreleased) == 0 {
 				s.addFreed(j, stored.getSpan())
 			}
 		}

@@ -157,3 +157,16 @@ func TestBusyJournalIsRewrittenAfterItsFlushPeriodAndBeforeTheReclaimLimit(t *te
 		require.Equal(t, second > 40, len(rewrites) > 0, "second=%d", second)
 	}
 }
+
+func TestFlushedSegmentIsFreedOnlyAfterItsCheckpoint(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.appendCommitted(f.makeRecord(true, 0), f.makeRecord(true, 1))
+	f.changeState(func(state *cluster.State) {
+		state.Ranges[0] = state.Ranges[0].Advance(nil, 1)
+		state.Ranges[0].FlushRevision, state.Checkpointed.Revision = state.Revision, state.Revision-1
+	})
+	r.requireSegments("1", "2")
+	f.changeState(func(state *cluster.State) { state.Checkpointed.Revision++ })
+	r.requireSegments("2")
+}

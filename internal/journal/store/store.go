@@ -5,8 +5,8 @@
 // Invariants:
 //   - A record is acknowledged only after it is durable, and never after the
 //     journal is sealed here.
-//   - A segment is freed only after every range that it covers has released it,
-//     and its bytes are deleted only after that is durable.
+//   - A segment is freed only after every range that it covers has released it in a state
+//     that the chain of checkpoints includes, and its bytes are deleted only after that is durable.
 //   - A full disk is no DiskError: the store refuses what does not fit, and continues to seal, read and free.
 //   - Every wait of a request ends with its context, and no request waits behind work that waits for admission.
 //   - A seal need not be stored. Open takes a state that either shows the seal, or whose
@@ -102,8 +102,9 @@ type Store struct {
 
 	mutex sync.Mutex
 	state *cluster.State
-	// releaseState justifies every free. It is state, or a newer argument of ApplyCheckpoint.
+	// releaseState is at least as new as the state that justifies any free. It is state, or a newer argument of ApplyCheckpoint.
 	releaseState *cluster.State
+	releases     cluster.ReleaseTracker
 	journalIndex
 	queue []queuedRecord
 	// durableFreedVersion is the freedVersion that the disk has.

@@ -37,6 +37,7 @@ type balancer struct {
 	countHealthyMembers func(state *cluster.State, group string) int
 
 	rebalancer *rebalancer
+	releases   cluster.ReleaseTracker
 
 	// shortageStart is zero unless a journal group is nearly full.
 	shortageStart time.Time
@@ -63,7 +64,7 @@ func (b *balancer) reconcilePlacement(
 ) {
 	ctx, cancel := b.scheduler.WithTimeout(lifetime, actionTimeout)
 	defer cancel()
-	state, err := b.store.Update(ctx, cluster.DeleteReleasedJournals)
+	state, err := b.store.Update(ctx, cluster.DeleteReleasedJournals(b.releases.Advance(b.store.Snapshot())))
 	if err != nil {
 		return
 	}

@@ -26,6 +26,10 @@ func TestDrainedNodeLosesItsRangesAndThenItsJournal(t *testing.T) {
 			c.commitStep(cluster.Step{Range: r.Advance(nil, 0)})
 		}
 		c.advanceTime(monitorInterval)
+		require.Contains(t, c.store.Snapshot().Journals, cluster.JournalID(1), "no checkpoint has the replay")
+		_, err := c.store.AdvanceCheckpointedRevision(c.t.Context(), c.store.Snapshot().Revision, func(context.Context, *cluster.State) error { return nil })
+		require.NoError(t, err)
+		c.advanceTime(monitorInterval)
 		require.NotContains(t, c.store.Snapshot().Journals, cluster.JournalID(1))
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -32,15 +33,22 @@ func TestGroupIsAnnouncedAgainAfterACanceledDrain(t *testing.T) {
 	require.NoError(t, checkpoint.Save(t.Context(), objects, state))
 	n := &Node{scheduler: task.System, objects: objects, addresses: new(addressRecorder), announcedGroup: "a", announcedRevision: 1}
 	n.configStore = struct{ ConfigStore }{} // A complete state needs no read.
+	n.rootSaver = newRootSaver(n)
 	n.identity = storeidentity.Dependencies{
 		Scheduler: task.System, ConfigStore: constantStateReader{state}, Objects: objects,
 		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 	}
 	member.Draining, member.Revision, state.Revision = false, 3, 3
 	require.NoError(t, n.announceGroup(t.Context(), state, "a"))
-	savedRevision, err := checkpoint.ReadSavedRevision(t.Context(), objects, state)
+	require.Equal(t, state.Revision, readSavedRevision(t, objects))
+}
+
+func readSavedRevision(t *testing.T, objects objectstore.Store) int64 {
+	entries, err := checkpoint.List(t.Context(), objects)
 	require.NoError(t, err)
-	require.Equal(t, state.Revision, savedRevision)
+	newest, isFound := checkpoint.FindNewest(entries)
+	require.True(t, isFound)
+	return newest.Version.Revision
 }
 
 func TestSealedNodeRejoinsWithoutACheckpointAfterTheRestartOfAReplica(t *testing.T) {
@@ -105,9 +113,7 @@ func (f *fixture) checkRejoinWithoutCheckpoint(steps ...cluster.Step) error {
 	state := f.configStore.Snapshot()
 	require.Len(f.t, state.ListOpenJournals(), 1)
 	require.False(f.t, state.IsOpen(f.journalID))
-	savedRevision, err := checkpoint.ReadSavedRevision(f.t.Context(), f.node.objects, state)
-	require.NoError(f.t, err)
-	if savedRevision > previous.Revision {
+	if savedRevision := readSavedRevision(f.t, f.node.objects); savedRevision > previous.Revision {
 		return fmt.Errorf("the node saved a checkpoint of revision %d, expected none after %d", savedRevision, previous.Revision)
 	}
 	return nil

@@ -44,6 +44,15 @@ func (c *fakeConfigStore) ReadState(context.Context) (*cluster.State, error) {
 	return c.Snapshot(), nil
 }
 
+func (c *fakeConfigStore) ReadMarkedState(context.Context) (*cluster.State, error) {
+	return c.Snapshot(), nil
+}
+
+func (c *fakeConfigStore) AdvanceCheckpointedRevision(ctx context.Context, _ int64, save func(context.Context, *cluster.State) error) (int64, error) {
+	state := c.Snapshot()
+	return state.Revision, save(ctx, state)
+}
+
 func (c *fakeConfigStore) Snapshot() *cluster.State {
 	state, _ := c.Watch()
 	return state

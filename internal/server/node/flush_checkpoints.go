@@ -21,7 +21,7 @@ func (inc *incarnation) getFlushRevision() int64 {
 }
 
 // runFlushCheckpoints saves a checkpoint directly after each flush of inc, unless another node has saved one.
-// A delay would keep the flush from a copy of the object store for as long as all nodes are down.
+// Until then, the replicas keep the records of that flush.
 func (n *Node) runFlushCheckpoints(inc *incarnation) {
 	var savedRevision int64
 	isDue := func(*cluster.State) bool { return inc.getFlushRevision() > savedRevision }

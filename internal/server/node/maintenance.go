@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
@@ -35,40 +34,34 @@ func (n *Node) runGarbageCollector(ctx context.Context, journal cluster.JournalI
 	if err := gate.WaitUntilConfirmed(ctx); err != nil {
 		return
 	}
-	saveCheckpoint := checkpoint.NewSaver(n.scheduler, n.objects)
 	config := gc.Config{
 		Interval:        max(min(n.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval),
 		CompactionDelay: n.config.FlushInterval,
-		BeforeDelete:    saveCheckpoint,
+		BeforeDelete:    n.rootSaver.chain.Save,
 		AfterCycle:      n.diagnostics.RecordCollection,
 	}
 	defer config.AfterCycle(nil) // Another node takes the collection over.
-	n.scheduler.Go(func() { n.runCheckpoints(ctx, config.Interval, saveCheckpoint) })
+	n.scheduler.Go(func() { n.runCheckpoints(ctx, config.Interval) })
 	n.scheduler.Go(func() { n.runRegistryCopy(ctx, config.Interval) })
 	n.scheduler.Go(func() { gc.CollectOrphans(ctx, n.scheduler, n.objects) })
 	collector := gc.New(gc.Dependencies{
 		Scheduler: n.scheduler, Objects: n.objects, Trees: n.newTreeStore(n.objects, gc.CacheBytes),
-		Cluster: gc.RemoteCluster{StateReader: n.configStore, Scheduler: n.scheduler, Network: n.network},
+		Cluster: gc.RemoteCluster{StateReader: markedStateReader{n.configStore}, Scheduler: n.scheduler, Network: n.network},
 	}, config)
 	defer collector.Close()
 	n.scheduler.Go(func() { n.reclaimSnapshots(ctx, journal, config.Interval, collector.ReadSavedState) })
 	collector.Run(ctx)
 }
 
-// runCheckpoints saves the state within interval of each change. It does not depend on the
-// collector, which can be suspended: without its checkpoint, a flush is lost with the config store.
-func (n *Node) runCheckpoints(
-	ctx context.Context, interval time.Duration, save func(context.Context, *cluster.State) error,
-) {
-	var savedRevision int64
+// runCheckpoints saves the state within interval of each change, such as a flush whose node has stopped before its checkpoint.
+// It does not depend on the collector, which can be suspended.
+func (n *Node) runCheckpoints(ctx context.Context, interval time.Duration) {
 	n.scheduler.Repeat(ctx, interval, func() {
 		state, err := configstore.CompleteState(ctx, n.configStore.Snapshot(), n.configStore.ReadState)
-		if err == nil && state.Revision > savedRevision {
-			err = save(ctx, state)
-		}
 		if err == nil {
-			savedRevision = state.Revision
-		} else if ctx.Err() == nil {
+			err = n.rootSaver.saveRevision(ctx, state.GetLastChangeRevision())
+		}
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot save a checkpoint; retrying", "error", err)
 		}
 	})

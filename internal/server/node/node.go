@@ -82,6 +82,8 @@ type ConfigStore interface {
 	Follow(context.Context, func(*cluster.State))
 	Update(context.Context, cluster.Decision) (*cluster.State, error)
 	Commit(context.Context, *cluster.State, []cluster.Step) error
+	ReadMarkedState(context.Context) (*cluster.State, error)
+	AdvanceCheckpointedRevision(ctx context.Context, requiredRevision int64, save func(context.Context, *cluster.State) error) (int64, error)
 	SynchronizeSnapshots(context.Context) (*cluster.State, error)
 	IsBlocked() bool
 	WaitForQuorum(context.Context) error

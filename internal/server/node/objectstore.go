@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/storegate"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
 const (
@@ -26,6 +27,13 @@ func (n *Node) checkObjectStore(ctx context.Context) error {
 	for {
 		checkContext, cancel := n.scheduler.WithTimeout(ctx, checkpointTimeout)
 		err := storeidentity.CheckContents(checkContext, n.identity)
+		if err == nil {
+			// Other failures do not delay the start, because the first link repeats this check.
+			if conditionError := n.rootSaver.chain.CheckStore(checkContext); errors.Is(conditionError, objectstore.ErrNoConditionalPut) {
+				cancel()
+				return conditionError
+			}
+		}
 		cancel()
 		if err == nil {
 			break

@@ -4,13 +4,16 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-// rootSaver makes the roots of a node's ranges survive a restore of the config store. It is safe for concurrent use.
+// rootSaver makes committed changes survive a restore of the config store, which lets the replicas free their records.
+// It is safe for concurrent use.
 type rootSaver struct {
-	node *Node
+	node  *Node
+	chain *checkpoint.Chain
 	// saving has one token, so that concurrent callers share a checkpoint.
 	saving task.Semaphore
 	// savedRevision is that of a checkpoint in the object store. A node does not outlive its generation.
@@ -18,7 +21,7 @@ type rootSaver struct {
 }
 
 func newRootSaver(n *Node) *rootSaver {
-	return &rootSaver{node: n, saving: n.scheduler.NewSemaphore(1)}
+	return &rootSaver{node: n, chain: checkpoint.NewChain(n.scheduler, n.objects), saving: n.scheduler.NewSemaphore(1)}
 }
 
 // saveRoot returns once a checkpoint has the present root of an owned range, or a later one.
@@ -48,13 +51,27 @@ func (s *rootSaver) saveRevision(ctx context.Context, requiredRevision int64) er
 
 // findOrSaveCheckpoint returns the revision of a checkpoint, which is at least requiredRevision.
 func (s *rootSaver) findOrSaveCheckpoint(ctx context.Context, requiredRevision int64) (int64, error) {
-	savedRevision, err := checkpoint.ReadSavedRevision(ctx, s.node.objects, s.node.configStore.Snapshot())
-	if err != nil || savedRevision >= requiredRevision {
-		return savedRevision, err
-	}
-	state, err := s.node.configStore.ReadState(ctx)
-	if err != nil {
+	if err := s.node.WaitUntilStoreConfirmed(ctx); err != nil {
 		return 0, err
 	}
-	return state.Revision, s.node.saveCheckpoint(ctx, state)
+	if state := s.node.configStore.Snapshot(); !state.Permits(cluster.FormatVersion5) {
+		savedRevision, err := checkpoint.ReadVersion4Revision(ctx, s.node.objects, state)
+		if err != nil || savedRevision >= requiredRevision {
+			return savedRevision, err
+		}
+		if state, err = s.node.configStore.ReadState(ctx); err != nil {
+			return 0, err
+		}
+		if !state.Permits(cluster.FormatVersion5) {
+			return state.Revision, s.chain.Save(ctx, state)
+		}
+	}
+	return s.node.configStore.AdvanceCheckpointedRevision(ctx, requiredRevision, s.chain.Save)
+}
+
+// markedStateReader gives the garbage collector states that can justify a deletion.
+type markedStateReader struct{ ConfigStore }
+
+func (r markedStateReader) ReadState(ctx context.Context) (*cluster.State, error) {
+	return r.ReadMarkedState(ctx)
 }

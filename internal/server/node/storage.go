@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -256,5 +255,5 @@ func (n *Node) saveCompleteState(ctx context.Context, state *cluster.State) erro
 	if err != nil {
 		return err
 	}
-	return checkpoint.SaveInHistory(ctx, n.objects, state)
+	return n.rootSaver.chain.Save(ctx, state)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -26,6 +27,8 @@ type Bucket struct {
 	Objects *memory.Store
 	// OnDelete, unless nil, is called after each deletion by a client.
 	OnDelete func(names []string)
+	// RefusedPrefix, unless empty, makes each put of a name with that prefix fail.
+	RefusedPrefix string
 }
 
 // NewBucket returns an empty bucket.
@@ -134,7 +137,12 @@ func (c client) PutIfAbsent(ctx context.Context, name string, data []byte) error
 func (c client) sendUpload(ctx context.Context, name string, data []byte, put func(context.Context, string, []byte) error) error {
 	data = bytes.Clone(data)
 	uploadTime := c.route.loop.DrawDuration(0, maxUploadTime)
-	return c.sendRequest(ctx, uploadTime, func(ctx context.Context) error { return put(ctx, name, data) })
+	return c.sendRequest(ctx, uploadTime, func(ctx context.Context) error {
+		if prefix := c.bucket.RefusedPrefix; prefix != "" && strings.HasPrefix(name, prefix) {
+			return ErrUnavailable
+		}
+		return put(ctx, name, data)
+	})
 }
 
 func (c client) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {

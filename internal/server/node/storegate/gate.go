@@ -74,10 +74,10 @@ func (g *Gate) RequireReadable(ctx context.Context) error {
 	}
 	entries, err := checkpoint.List(ctx, g.objects)
 	if newest, isFound := checkpoint.FindNewest(entries); isFound {
-		_, err = g.objects.ReadAt(ctx, newest.Name, 0, 1)
+		_, err = checkpoint.Read(ctx, g.objects, newest)
 	}
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil // A newer checkpoint has replaced it.
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, checkpoint.ErrDamaged) {
+		return nil // A newer checkpoint has replaced it, or will.
 	}
 	return err
 }

@@ -1,0 +1,77 @@
+package cluster
+
+import "slices"
+
+// CheckpointProgress relates a state to the chain of checkpoints in the object store. It is zero before format version 5, and in a partial state.
+type CheckpointProgress struct {
+	// Revision is the checkpointed revision: the chain includes every change of this history up to it.
+	Revision int64
+	// RecordRevision and AttemptRevision are those of the transactions that stored Revision, and that began the latest checkpoint.
+	RecordRevision, AttemptRevision int64
+	// LastFlushRevision is set only in a checkpoint, whose records have no revisions.
+	LastFlushRevision int64
+}
+
+// GetLastFlushRevision returns the revision of the newest flush of any range.
+func (s *State) GetLastFlushRevision() int64 {
+	revision := s.Checkpointed.LastFlushRevision
+	for _, r := range s.Ranges {
+		revision = max(revision, r.FlushRevision)
+	}
+	return revision
+}
+
+// GetLastChangeRevision returns the revision of the newest transaction, other than the one that stored the checkpointed revision.
+func (s *State) GetLastChangeRevision() (revision int64) {
+	for _, writerRevision := range s.Writers {
+		if writerRevision != s.Checkpointed.RecordRevision {
+			revision = max(revision, writerRevision)
+		}
+	}
+	return revision
+}
+
+// maxWaitingStates bounds the memory of a ReleaseTracker while no checkpoint succeeds.
+const maxWaitingStates = 8
+
+// ReleaseTracker selects the state that permits the deletion of journal records: the newest one whose flushes are all in the
+// chain of checkpoints. Before format version 5, that is the newest state. The zero value is ready for use.
+type ReleaseTracker struct {
+	latest, released *State
+	// waiting has later states than released, in ascending order of their flushes.
+	waiting []waitingState
+}
+
+type waitingState struct {
+	state         *State
+	flushRevision int64
+}
+
+// Advance takes the complete states of one history in ascending order. It returns nil until a state permits a deletion.
+func (t *ReleaseTracker) Advance(state *State) (released *State) {
+	if state == t.latest {
+		return t.released
+	}
+	t.latest = state
+	if !state.Permits(FormatVersion5) {
+		t.released = state
+		return state
+	}
+	next := waitingState{state, state.GetLastFlushRevision()}
+	if last := len(t.waiting) - 1; last >= 0 && (t.waiting[last].flushRevision == next.flushRevision || len(t.waiting) == maxWaitingStates) {
+		t.waiting = t.waiting[:last] // The oldest stay, so that continuous flushes cannot prevent a release.
+	}
+	t.waiting = append(t.waiting, next)
+	for len(t.waiting) > 0 && t.waiting[0].flushRevision <= state.Checkpointed.Revision {
+		t.released = t.waiting[0].state
+		t.waiting = slices.Delete(t.waiting, 0, 1)
+	}
+	return t.released
+}
+
+// PermitsDeletionsOf reports whether s, the head of a chain, has every flush by which a replica with the state other
+// can have freed records. That is false if other frees without a chain, or by a later head, as when s is from an outdated copy.
+func (s *State) PermitsDeletionsOf(other *State) bool {
+	hasSameChain := s.Permits(FormatVersion5) && other.Permits(FormatVersion5) && s.Generation == other.Generation && s.GenerationID == other.GenerationID
+	return (hasSameChain && other.Checkpointed.Revision <= s.Revision) || s.CheckSucceeds(other) == nil
+}

@@ -1,0 +1,142 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// Chain appends to the checkpoints of one object store. It is safe for concurrent use, also with the Chains of other processes.
+type Chain struct {
+	scheduler task.Scheduler
+	objects   objectstore.Store
+	// saving has one token, which guards the remaining fields.
+	saving         task.Semaphore
+	isStoreChecked bool
+	// knownName is the last checkpoint that this Chain has written or read, and knownState its content.
+	knownName  string
+	knownState *cluster.State
+}
+
+// NewChain sends no request.
+func NewChain(scheduler task.Scheduler, objects objectstore.Store) *Chain {
+	return &Chain{scheduler: scheduler, objects: objects, saving: scheduler.NewSemaphore(1)}
+}
+
+// CheckStore returns objectstore.ErrNoConditionalPut if the object store cannot hold a chain.
+func (c *Chain) CheckStore(ctx context.Context) error {
+	if !c.saving.AcquireUnlessDone(ctx) {
+		return ctx.Err()
+	}
+	defer c.saving.Release()
+	return c.checkStoreOnce(ctx)
+}
+
+func (c *Chain) checkStoreOnce(ctx context.Context) (err error) {
+	if !c.isStoreChecked {
+		// The garbage collector takes a leftover for an unfinished upload.
+		err = objectstore.CheckConditionalPut(ctx, c.objects, fmt.Sprintf("%sprobe-%016x%s", Prefix, c.scheduler.Random().Uint64(), vfs.TemporarySuffix))
+	}
+	c.isStoreChecked = err == nil
+	return err
+}
+
+// Save returns once the head of the chain is state or descends from it. It fails if the two
+// have diverged, or if a restore has begun a later generation, which may not have seen that head.
+func (c *Chain) Save(ctx context.Context, state *cluster.State) error {
+	if state.IsPartial {
+		return fmt.Errorf("save a checkpoint: the state of revision %d lacks the roots of other nodes", state.Revision)
+	}
+	if !c.saving.AcquireUnlessDone(ctx) {
+		return ctx.Err()
+	}
+	defer c.saving.Release()
+	if err := c.appendUntilIncluded(ctx, state); err != nil {
+		return fmt.Errorf("save a checkpoint: %w", err)
+	}
+	return nil
+}
+
+// appendUntilIncluded lists again after each put. That also succeeds for a link that was pruned while its writer
+// paused, so only a listing without a higher number shows that a link belongs to the chain.
+func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State) error {
+	var missingName string
+	for {
+		entries, copies, err := listObjects(ctx, c.objects)
+		if err := cmp.Or(err, checkFence(entries, state)); err != nil {
+			return err
+		}
+		head, isFound := FindNewest(slices.DeleteFunc(attachCopies(entries, copies), func(entry Entry) bool { return !entry.isInGeneration(state) }))
+		next := state
+		if isFound {
+			saved, err := c.readHead(ctx, head)
+			isMissing := errors.Is(err, objectstore.ErrNotFound)
+			switch {
+			case isMissing && head.Name != missingName:
+				missingName = head.Name // A newer one has replaced it, unless the next listing has it too.
+				continue
+			case (isMissing || errors.Is(err, ErrDamaged)) && (head.LinkNumber == 0 || head.Version.Revision <= state.Revision):
+				slog.Warn("replacing a checkpoint without comparing it", "error", err)
+				saved, err = state, nil
+			}
+			if err == nil {
+				next, err = selectDescendant(saved, state)
+			}
+			if err != nil {
+				return fmt.Errorf("compare with object %q: %w", head.Name, err)
+			}
+			if next == c.knownState && head.Name == c.knownName {
+				if err := deleteObsolete(ctx, c.objects, slices.Concat(entries, copies), head); err != nil && ctx.Err() == nil {
+					slog.Warn("cannot delete the older checkpoints", "error", err)
+				}
+				return nil
+			}
+		}
+		if head.LinkNumber == 0 && !next.Permits(cluster.FormatVersion5) {
+			return Save(ctx, c.objects, next)
+		}
+		if err := c.createLink(ctx, next, head.LinkNumber+1); err != nil && !errors.Is(err, objectstore.ErrExists) {
+			return err
+		}
+	}
+}
+
+// readHead sets knownState only from the link itself. A state from its copies may never have been in the chain, so it needs a new link.
+func (c *Chain) readHead(ctx context.Context, head Entry) (*cluster.State, error) {
+	if head.Name == c.knownName {
+		return c.knownState, nil
+	}
+	state, err := readObject(ctx, c.objects, head.ObjectInfo)
+	if err != nil {
+		return readCopies(ctx, c.objects, head, err)
+	}
+	c.knownName, c.knownState = head.Name, state
+	return state, nil
+}
+
+// createLink stores the copy first, so that every link has one.
+func (c *Chain) createLink(ctx context.Context, state *cluster.State, linkNumber uint64) error {
+	if err := c.checkStoreOnce(ctx); err != nil {
+		return err
+	}
+	data, name := configstore.EncodeCheckpoint(state), formatLinkName(state, linkNumber)
+	if err := c.objects.Put(ctx, formatCopyName(state, linkNumber, xxhash.Sum64(data)), data); err != nil {
+		return err
+	}
+	err := c.objects.PutIfAbsent(ctx, name, data)
+	if err == nil {
+		c.knownName, c.knownState = name, state
+	}
+	return err
+}

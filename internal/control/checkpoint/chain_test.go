@@ -1,0 +1,182 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+)
+
+// newWrittenState returns a state whose last transaction is one of writer. States of two writers have diverged.
+func newWrittenState(writer cluster.WriterID, revision int64) *cluster.State {
+	state := newTestState(revision)
+	state.FormatVersion, state.Writers = cluster.FormatVersion5, cluster.VersionVector{writer: revision}
+	return state
+}
+
+func newVersion4State(writer cluster.WriterID, revision int64) *cluster.State {
+	state := newWrittenState(writer, revision)
+	state.FormatVersion = cluster.FormatVersion4
+	return state
+}
+
+// saveOnce saves state as a new process would.
+func saveOnce(t *testing.T, objects objectstore.Store, state *cluster.State) error {
+	return NewChain(task.System, objects).Save(t.Context(), state)
+}
+
+func requireHead(t *testing.T, objects objectstore.Store, expected *cluster.State) {
+	t.Helper()
+	entries, err := List(t.Context(), objects)
+	require.NoError(t, err)
+	newest, _ := FindNewest(entries)
+	actual, err := Read(t.Context(), objects, newest)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func listNames(t *testing.T, objects objectstore.Store) (names []string) {
+	for info, err := range objects.List(t.Context(), "") {
+		require.NoError(t, err)
+		names = append(names, info.Name)
+	}
+	return names
+}
+
+// faultyStore replaces the conditional puts of links, and fails the reads of one object.
+type faultyStore struct {
+	objectstore.Store
+	putLink        func(ctx context.Context, name string, data []byte) error
+	unreadableName string
+}
+
+func (s faultyStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	if s.putLink != nil && strings.Contains(name, "-link-") {
+		return s.putLink(ctx, name, data)
+	}
+	return s.Store.PutIfAbsent(ctx, name, data)
+}
+
+func (s faultyStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if name == s.unreadableName {
+		return nil, syscall.EIO
+	}
+	return s.Store.ReadAt(ctx, name, offset, length)
+}
+
+type unconditionalStore struct{ objectstore.Store }
+
+func (s unconditionalStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return s.Put(ctx, name, data)
+}
+
+func TestChainAtEachFormatVersion(t *testing.T) {
+	for objectCount, newState := range map[int]func(cluster.WriterID, int64) *cluster.State{1: newVersion4State, 2: newWrittenState} {
+		t.Run(fmt.Sprint("version ", newState(1, 1).FormatVersion), func(t *testing.T) {
+			objects := memory.New()
+			chain := NewChain(task.System, objects)
+			require.NoError(t, objects.Put(t.Context(), formatName(newTestState(5)), []byte("damaged")))
+			for _, revision := range []int64{10, 20, 15, 20} {
+				require.NoError(t, chain.Save(t.Context(), newState(1, revision)))
+			}
+			for _, revision := range []int64{19, 20, 21} {
+				require.ErrorContains(t, chain.Save(t.Context(), newState(2, revision)), "went backward")
+				require.ErrorContains(t, saveOnce(t, objects, newState(2, revision)), "went backward")
+			}
+			requireHead(t, objects, newState(1, 20))
+			require.Len(t, listNames(t, objects), objectCount)
+
+			require.NoError(t, Fence(t.Context(), objects, 7, 2))
+			require.ErrorContains(t, chain.Save(t.Context(), newState(1, 20)), "a restore is superseding")
+		})
+	}
+}
+
+func TestChainContinuesVersion4(t *testing.T) {
+	objects := memory.New()
+	require.NoError(t, saveOnce(t, objects, newVersion4State(1, 10)))
+	require.ErrorContains(t, saveOnce(t, objects, newWrittenState(2, 20)), "went backward")
+	require.NoError(t, saveOnce(t, objects, newWrittenState(1, 20)))
+	require.NoError(t, Save(t.Context(), objects, newVersion4State(1, 15)), "a node of release 0.4.0 was paused")
+	require.NoError(t, saveOnce(t, objects, newVersion4State(1, 16)))
+	requireHead(t, objects, newWrittenState(1, 20))
+	require.Len(t, listNames(t, objects), 2)
+}
+
+func TestChainRefusesADivergedWriterThatPaused(t *testing.T) {
+	for name, laterRevisions := range map[string][]int64{"its link exists": {20}, "its link is pruned": {20, 30}} {
+		t.Run(name, func(t *testing.T) {
+			objects := memory.New()
+			require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
+			paused := faultyStore{Store: objects, putLink: func(ctx context.Context, name string, data []byte) error {
+				for _, revision := range laterRevisions {
+					require.NoError(t, saveOnce(t, objects, newWrittenState(1, revision)))
+				}
+				return objects.PutIfAbsent(ctx, name, data)
+			}}
+			diverged := newWrittenState(2, 40)
+			diverged.Writers[1] = 10
+			require.ErrorContains(t, saveOnce(t, paused, diverged), "went backward")
+			requireHead(t, objects, newWrittenState(1, laterRevisions[len(laterRevisions)-1]))
+		})
+	}
+}
+
+func TestChainRecognizesItsLinkAfterALostReply(t *testing.T) {
+	objects := memory.New()
+	retrying := faultyStore{Store: objects, putLink: func(ctx context.Context, name string, data []byte) error {
+		require.NoError(t, objects.PutIfAbsent(ctx, name, data))
+		return objects.PutIfAbsent(ctx, name, data)
+	}}
+	require.NoError(t, saveOnce(t, retrying, newWrittenState(1, 10)))
+	require.Equal(t, formatLinkName(newTestState(10), 1), listNames(t, objects)[0])
+}
+
+func TestChainWithConcurrentWriters(t *testing.T) {
+	objects := memory.New()
+	var writers errgroup.Group
+	for revision := range int64(64) {
+		writers.Go(func() error { return saveOnce(t, objects, newWrittenState(1, 1+revision)) })
+	}
+	require.NoError(t, writers.Wait())
+	requireHead(t, objects, newWrittenState(1, 64))
+}
+
+func TestChainSurvivesTheLossOfEitherCopy(t *testing.T) {
+	for index, object := range []string{"link", "copy"} {
+		for _, fault := range []string{"unreadable", "damaged", "missing"} {
+			t.Run(fault+" "+object, func(t *testing.T) {
+				objects := faultyStore{Store: memory.New()}
+				require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
+				switch name := listNames(t, objects)[index]; fault {
+				case "unreadable":
+					objects.unreadableName = name
+				case "damaged":
+					require.NoError(t, objects.Put(t.Context(), name, []byte("damaged")))
+				default:
+					require.NoError(t, objects.Delete(t.Context(), []string{name}))
+				}
+				requireHead(t, objects, newWrittenState(1, 10))
+				require.ErrorContains(t, saveOnce(t, objects, newWrittenState(2, 20)), "went backward")
+				require.NoError(t, saveOnce(t, objects, newWrittenState(1, 20)))
+				requireHead(t, objects, newWrittenState(1, 20))
+				require.Len(t, listNames(t, objects), 2)
+			})
+		}
+	}
+}
+
+func TestChainRefusesAStoreThatIgnoresTheCondition(t *testing.T) {
+	objects := unconditionalStore{memory.New()}
+	require.ErrorIs(t, saveOnce(t, objects, newWrittenState(1, 10)), objectstore.ErrNoConditionalPut)
+	require.Empty(t, listNames(t, objects))
+}
