@@ -55,13 +55,19 @@ func (r *Request) countExcluded(ctx context.Context, data *dataset) (err error) 
 	return err
 }
 
-// describeStreams returns a copy of selected streams with their stored names and tags. An unknown stream has none.
-func (r *Request) describeStreams(ctx context.Context, streams []series.Stream) ([]series.Stream, error) {
+// describeStreams returns a copy of selected streams with their stored names and tags, also after an error. An unknown stream has none.
+func (r *Request) describeStreams(ctx context.Context, source quantity.Source, streams []series.Stream) ([]series.Stream, error) {
 	if r.hasFilter() || r.IsCommand || !slices.ContainsFunc(streams, func(stream series.Stream) bool { return len(stream.Tags) == 0 }) {
 		return streams, nil
 	}
 	streams = slices.Clone(streams)
-	return streams, r.loadMetadata(ctx, streams, false)
+	stored, err := source.Describe(ctx, series.ListIDs(streams))
+	for index, stream := range stored {
+		if stream != nil && stream.Name != "" {
+			streams[index] = *stream
+		}
+	}
+	return streams, err
 }
 
 // findDefaultStatuses returns streams with their status streams, and a reader that excludes bad samples. Where an analysis
@@ -73,13 +79,14 @@ func (r *Request) findDefaultStatuses(ctx context.Context, streams []series.Stre
 	}
 	data := dataset{streams: streams, interval: interval}
 	data.reader = quantity.Reader{Source: r.Client.WithArithmeticMeans(), StatusMask: cmp.Or(mask, quantity.BadStatusMask)}
-	described, err := r.describeStreams(ctx, streams)
+	catalog := quantity.PrefetchStatusStreams(ctx, r.Client, streams)
+	described, err := r.describeStreams(ctx, catalog, streams)
 	for _, stream := range described {
 		data.quantities = append(data.quantities, quantity.FromStream(stream))
 	}
 	var warnings, parentWarnings []series.Warning
 	if err == nil {
-		warnings, err = quantity.FindOptionalStatusStreams(ctx, r.Client, data.quantities)
+		warnings, err = quantity.FindOptionalStatusStreams(ctx, catalog, data.quantities)
 	}
 	if err == nil {
 		parentWarnings, err = data.reader.DismissParentStatuses(ctx, data.quantities, interval)

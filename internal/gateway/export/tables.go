@@ -290,7 +290,7 @@ func describeColumn(stream series.Stream) table.Column {
 // describeValueColumns returns columns, which have the values of one stream or their statistics, with its unit and its calibration.
 func (r *Request) describeValueColumns(ctx context.Context, streams []series.Stream, columns []table.Column) (channels []table.Column, err error) {
 	if !r.Parameters.Has("quantity") && (r.Format.Name != "csv" || r.IsCommand) { // Only a CSV file has metadata.
-		if streams, err = r.describeStreams(ctx, streams); ignoreDamagedMetadata(err) != nil {
+		if streams, err = r.describeStreams(ctx, r.Client, streams); ignoreDamagedMetadata(err) != nil {
 			return nil, err
 		}
 	}

@@ -48,7 +48,7 @@ func (r *Request) prepareWindows(ctx context.Context, data dataset, interval ser
 		data.quantities, data.reader = found.quantities, found.reader
 		return data, err
 	case data.quantities == nil:
-		described, err := r.describeStreams(ctx, data.streams)
+		described, err := r.describeStreams(ctx, r.Client, data.streams)
 		for _, stream := range described {
 			data.quantities = append(data.quantities, quantity.FromStream(stream))
 		}

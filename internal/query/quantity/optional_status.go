@@ -3,9 +3,11 @@ package quantity
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,13 +15,62 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// minListedCount is the number of streams from which one listing is cheaper than a lookup of each possible status stream.
-const minListedCount = 64
+const (
+	// minListedCount is the number of streams from which one listing is cheaper than a lookup of each possible status stream.
+	minListedCount = 64
+	// prefetchTimeout bounds the wait for a range that the query may not need.
+	prefetchTimeout = 100 * time.Millisecond
+)
 
 // Catalog is a Source that can list streams.
 type Catalog interface {
 	Source
 	FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, _ error)
+}
+
+// prefetchedCatalog answers Describe from the result of an earlier call where it can.
+type prefetchedCatalog struct {
+	Catalog
+	streams map[series.StreamID]*series.Stream
+}
+
+// PrefetchStatusStreams returns a catalog that has described a few streams and their likely status streams in one round trip.
+// Their tags, the status streams beside them and those above them would otherwise take one each.
+func PrefetchStatusStreams(ctx context.Context, catalog Catalog, streams []series.Stream) Catalog {
+	if len(streams) >= minListedCount {
+		return catalog
+	}
+	prefetched := prefetchedCatalog{catalog, map[series.StreamID]*series.Stream{}}
+	for _, stream := range streams {
+		prefetched.streams[stream.ID] = nil
+		if stream.Name != stream.ID.String() {
+			for _, name := range slices.Concat(listStatusNames(stream), listParentStatusNames(stream)) {
+				prefetched.streams[catalog.ResolveName(name).ID] = nil
+			}
+		}
+	}
+	ids := slices.Collect(maps.Keys(prefetched.streams))
+	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
+	defer cancel()
+	described, err := catalog.Describe(ctx, ids)
+	if err != nil { // The query may not need the stream that failed.
+		return catalog
+	}
+	for index, id := range ids {
+		prefetched.streams[id] = described[index]
+	}
+	return prefetched
+}
+
+func (c prefetchedCatalog) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	streams := make([]*series.Stream, len(ids))
+	for index, id := range ids {
+		var isKnown bool
+		if streams[index], isKnown = c.streams[id]; !isKnown {
+			return c.Catalog.Describe(ctx, ids)
+		}
+	}
+	return streams, nil
 }
 
 // FindOptionalStatusStreams is FindStatusStreams for stored streams in a query that does not refuse them.

@@ -70,7 +70,7 @@ type windowFilter struct {
 	fullTurn float64
 }
 
-// filterWindows returns one element for each of windows.
+// filterWindows returns one element for each of windows. It has up to scanCount requests in progress.
 func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, windows []series.Window, scanCount int) ([]series.Window, error) {
 	source := f.stored.inputs[0]
 	if len(windows) == 0 || !source.getColumnKey().isFiltered {
@@ -103,7 +103,7 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		case countPoints(*window) <= maxScannedPoints:
 			scanned = append(scanned, window)
 		default:
-			group.Go(func() error { return f.divideWindow(groupContext, grid, window) })
+			group.Go(func() error { return f.divideWindow(groupContext, grid, window, max(scanCount/len(windows), 1)) })
 		}
 	}
 	for chunk := range slices.Chunk(scanned, max(len(scanned)/scanCount+1, NominalWindowCount)) {
@@ -150,11 +150,11 @@ func (f windowFilter) scanWindows(ctx context.Context, grid WindowGrid, windows 
 }
 
 // divideWindow replaces window by the combination of its filtered parts.
-func (f windowFilter) divideWindow(ctx context.Context, grid WindowGrid, window *series.Window) error {
+func (f windowFilter) divideWindow(ctx context.Context, grid WindowGrid, window *series.Window, scanCount int) error {
 	partGrid := divideInterval(grid.findWindow(window.Start))
 	parts, err := f.reader.Source.Windows(ctx, f.stored.Stream.ID, partGrid.Interval, partGrid.Width)
 	if err == nil {
-		parts, err = windowFilter{reader: f.reader, stored: f.stored}.filterWindows(ctx, partGrid, parts, 1)
+		parts, err = windowFilter{reader: f.reader, stored: f.stored}.filterWindows(ctx, partGrid, parts, scanCount)
 	}
 	if err != nil {
 		return err
