@@ -12,6 +12,7 @@ import pyarrow as pa
 import pytest
 
 import phasordb
+from phasordb._attempts import ProducerPool
 from phasordb._transport import ARROW_TYPE, Transport
 
 TABLE = pa.table({"time": [1], "a": [1.0]})
@@ -85,31 +86,26 @@ def test_write_may_be_stored_after_any_lost_reply(server: ScriptedServer, lost_r
     assert failure.value.may_be_stored == (lost_reply_count > 0)
 
 
-def format_attempt_refusal(parameters: str) -> str:
-    body = json.dumps({"code": "unavailable", "message": "scripted", "retryable": True, "may_be_stored": True})
-    return format_reply(412, body).replace("\r\n", f"\r\nPhasordb-Attempt: {parameters}\r\n", 1)
-
-
-def test_retry_of_a_write_supersedes_the_abandoned_attempt(server: ScriptedServer) -> None:
+def test_attempts_of_a_write_have_one_number(server: ScriptedServer) -> None:
     success = format_reply(200, '{"point_count": 1}')
-    min_number = 2**63
-    server.replies = [format_attempt_refusal(f"stamp=s&ranges=r&number={min_number}"), "", success, success]
+    overload = format_reply(429, format_error("overloaded", retryable=True))
+    server.replies = [overload, "", overload, success, success]
     client = phasordb.Client(server.url)
     assert [client.write_table(TABLE), client.write_table(TABLE)] == [1, 1]
-    refused, abandoned, retry, next_write = server.attempts
-    expected = {"request": refused["request"], "stamp": "s", "ranges": "r", "start_time": refused["start_time"]}
-    assert abandoned == {**expected, "number": str(min_number), "retry": "0"}
-    assert retry == {**expected, "number": str(min_number + 1), "retry": "1"}
-    assert next_write["request"] != refused["request"]
-    assert (next_write["stamp"], next_write["retry"], next_write.get("ranges")) == ("s", "0", None)
+    refused, abandoned, *retries, next_write = server.attempts
+    assert retries == [{"producer": abandoned["producer"], "number": abandoned["number"]}] * 2
+    assert [attempt["first"] for attempt in (refused, abandoned, next_write)] == ["1"] * 3
+    assert refused["producer"] == abandoned["producer"] == next_write["producer"]
+    assert int(refused["number"]) < int(abandoned["number"]) < int(next_write["number"])
 
 
-def test_attempt_that_has_stored_nothing_is_not_retried_as_a_possible_duplicate(server: ScriptedServer) -> None:
-    refusals = [format_attempt_refusal("stamp=s&ranges=r")] * 10
-    overload = format_reply(429, format_error("overloaded", retryable=True))
-    server.replies = [*refusals, overload, format_reply(200, '{"point_count": 1}')]
-    assert phasordb.Client(server.url).write_table(TABLE) == 1
-    assert [attempt["retry"] for attempt in server.attempts] == ["0"] * 12
+def test_producer_is_not_shared(monkeypatch: pytest.MonkeyPatch) -> None:
+    pool = ProducerPool()
+    with pool.acquire_producer() as first, pool.acquire_producer() as concurrent:
+        assert first is not concurrent
+    monkeypatch.setattr("os.getpid", lambda: -1)
+    with pool.acquire_producer() as forked:
+        assert forked not in (first, concurrent)
 
 
 def test_write_whose_upload_is_interrupted_is_not_stored() -> None:
@@ -122,20 +118,16 @@ def test_write_whose_upload_is_interrupted_is_not_stored() -> None:
     assert not failure.value.may_be_stored
 
 
-def test_start_time_follows_the_cluster_until_an_attempt_may_be_stored(server: ScriptedServer) -> None:
-    headers = "\r\nPhasordb-Attempt: stamp=s\r\nPhasordb-Time: 5000\r\n"
-    refusal = format_reply(412, format_error("unavailable", retryable=True)).replace("\r\n", headers, 1)
-    server.replies = [refusal, "", format_reply(200, '{"point_count": 1}')]
-    phasordb.Client(server.url).write_table(TABLE)
-    refused, abandoned, retry = (int(attempt["start_time"]) for attempt in server.attempts)
-    assert 5000 <= abandoned == retry < refused // 2
-
-
-def test_stamp_is_renewed_without_retries_and_the_error_includes_the_stored_part(server: ScriptedServer) -> None:
-    server.replies = [format_attempt_refusal("stamp=s"), format_reply(429, format_error("overloaded", retryable=True))]
-    with pytest.raises(phasordb.PhasorDBError, match="overloaded") as failure:
-        phasordb.Client(server.url, retry_seconds=0).write_table(TABLE)
-    assert failure.value.may_be_stored
+def test_number_follows_the_clock_of_the_cluster(server: ScriptedServer) -> None:
+    refusal = format_reply(503, format_error("unavailable", retryable=True))
+    server.replies = [
+        refusal.replace("\r\n", "\r\nPhasordb-Time: 5000\r\n", 1),
+        format_reply(200, '{"point_count": 1}'),
+    ]
+    phasordb.Client(server.url, retry_seconds=0).write_table(TABLE)
+    refused, stored = server.attempts
+    assert 5000 <= int(stored["number"]) < int(refused["number"]) // 2
+    assert stored["producer"] != refused["producer"]
 
 
 def test_retryable_error_is_raised_after_retry_seconds(server: ScriptedServer) -> None:
@@ -159,12 +151,32 @@ def test_timeouts_end_after_retry_seconds() -> None:
             phasordb.Client(url, timeout_seconds=0.1, retry_seconds=0.05).write_table(TABLE)
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="a known issue: the write waits for timeout_seconds")
-def test_write_leaves_a_silent_node_within_30_seconds(server: ScriptedServer) -> None:
+def test_write_leaves_a_silent_node_within_10_seconds(server: ScriptedServer) -> None:
     server.replies = [format_reply(200, '{"point_count": 1}')]
     with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as silent_listener:
         client = phasordb.Client([f"http://127.0.0.1:{silent_listener.getsockname()[1]}", server.url])
-        assert executor.submit(client.write_table, TABLE).result(timeout=30) == 1
+        assert executor.submit(client.write_table, TABLE).result(timeout=10) == 1
+
+
+def test_write_waits_for_a_busy_node(server: ScriptedServer, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("phasordb._transport.PROBE_INTERVAL_SECONDS", 0.01)
+    probes = threading.Semaphore(0)
+
+    class BusyHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            probes.release()
+            self.wfile.write(format_reply(200, "ok").encode())
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            assert all(probes.acquire(timeout=10) for _ in range(3))
+            self.wfile.write(format_reply(200, '{"point_count": 1}').encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), BusyHandler) as busy:
+        threading.Thread(target=busy.serve_forever, kwargs={"poll_interval": 0.01}, daemon=True).start()
+        assert phasordb.Client([f"http://127.0.0.1:{busy.server_port}", server.url]).write_table(TABLE) == 1
+        busy.shutdown()
+    assert not server.attempts
 
 
 def test_snapshot_creation_is_not_repeated(server: ScriptedServer) -> None:

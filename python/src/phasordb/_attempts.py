@@ -1,45 +1,56 @@
-"""The header by which the cluster refuses the abandoned attempts of a write, and applies it only once."""
+"""The header by which the cluster applies a write only once in all of its attempts."""
 
+import contextlib
+import os
 import secrets
 import time
-import urllib.parse
+from collections.abc import Iterator
 
 ATTEMPT_HEADER = "Phasordb-Attempt"
 TIME_HEADER = "Phasordb-Time"
+# A producer whose last number is further ahead of the cluster's clock is replaced.
+MAX_LEAD_NANOSECONDS = 10**9
 
 
-class AttemptSequence:
-    """The attempts of one request."""
+class Producer:
+    """A sequence of requests with increasing numbers, of which only the last is in progress."""
 
-    def __init__(self, stamp: str) -> None:
-        self.stamp = stamp
-        # This is true once an attempt may be stored and no refusal has reported its remaining ranges.
-        self.is_retry = False
+    def __init__(self) -> None:
+        self.process_id = os.getpid()
         # The module random would repeat its numbers in processes with the same seed.
-        self._request_id = secrets.randbits(64)
-        self._min_number = 0
-        self._ranges = ""
-        self._start_time = 0
-        self._may_be_stored = False
+        self._id = secrets.randbits(64)
+        self._number = 0
 
-    def format_next_header(self, clock_offset: int) -> str:
-        """Return the value of ATTEMPT_HEADER for a new attempt. The cluster's clock is `clock_offset` ns ahead."""
-        if not self._may_be_stored:
-            self._start_time = max(time.time_ns() + clock_offset, 0)
-        # The time only saves refusals where requests share an entry of an owner's table.
-        number = max(self._min_number, time.time_ns())
-        self._min_number = number + 1
-        parameters = {"request": self._request_id, "number": number, "retry": int(self.is_retry)}
-        parameters["start_time"] = self._start_time
-        return urllib.parse.urlencode({**parameters, "stamp": self.stamp, "ranges": self._ranges})
+    def format_header(self, clock_offset: int, may_be_stored: bool) -> str:
+        """Return the value of ATTEMPT_HEADER. The cluster's clock is `clock_offset` ns ahead.
 
-    def record_failure(self, may_be_stored: bool) -> None:
-        """Keep the start time from the first attempt that may be stored. One without a stamp never is."""
-        self._may_be_stored |= may_be_stored and bool(self.stamp)
+        It has a new number unless an earlier attempt of the request `may_be_stored`.
+        """
+        if may_be_stored:
+            return f"producer={self._id}&number={self._number}"
+        cluster_time = time.time_ns() + clock_offset
+        if self._number > cluster_time + MAX_LEAD_NANOSECONDS:
+            self._id, self._number = secrets.randbits(64), 0
+        self._number = max(cluster_time, self._number + 1)
+        return f"producer={self._id}&number={self._number}&first=1"
 
-    def apply_refusal(self, header: str) -> None:
-        """Take the parameters of the next attempt from the ATTEMPT_HEADER of a reply."""
-        parameters = dict(urllib.parse.parse_qsl(header))
-        self.stamp = parameters.get("stamp", self.stamp)
-        self._ranges = parameters.get("ranges", self._ranges)
-        self._min_number = max(self._min_number, int(parameters.get("number", 0)))
+
+class ProducerPool:
+    """One producer for each concurrent request. The cluster keeps one mark for each, so they are reused."""
+
+    def __init__(self) -> None:
+        self._idle_producers: list[Producer] = []
+
+    @contextlib.contextmanager
+    def acquire_producer(self) -> Iterator[Producer]:
+        """Yield a producer that no other thread, and no parent or child process, uses."""
+        try:
+            producer = self._idle_producers.pop()
+        except IndexError:
+            producer = Producer()
+        if producer.process_id != os.getpid():
+            producer = Producer()
+        try:
+            yield producer
+        finally:
+            self._idle_producers.append(producer)

@@ -6,15 +6,17 @@ import io
 import random
 import re
 import ssl
+import threading
 import time
 import urllib.request
 import warnings
 from collections.abc import Callable, Mapping, Sequence
+from concurrent import futures
 from http import HTTPStatus
 from os import PathLike
 from typing import TypeVar
 
-from ._attempts import ATTEMPT_HEADER, TIME_HEADER, AttemptSequence
+from ._attempts import ATTEMPT_HEADER, MAX_LEAD_NANOSECONDS, TIME_HEADER, ProducerPool
 from ._errors import PhasorDBError, is_interrupted_upload, is_timeout, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
@@ -26,8 +28,9 @@ CHUNK_SIZE_PATTERN = re.compile(rb"([0-9a-fA-F]+)[ \t]*(?:;.*)?\r?\n")
 MAX_READ_BYTES = 1 << 16
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
-# A write is repeated at once for this many outdated stamps in a row. The next one is a retryable error.
-MAX_STAMP_RENEWALS = 8
+# While a reply is outstanding, the node is probed at this interval. If it ignores a probe, the next node is used.
+PROBE_INTERVAL_SECONDS = 2.0
+PROBE_TIMEOUT_SECONDS = 3.0
 # These statuses are retryable if a reply has no error document, as that of a proxy.
 RETRYABLE_STATUSES = {
     HTTPStatus.TOO_MANY_REQUESTS,
@@ -117,7 +120,7 @@ class Transport:
             raise ValueError(f"url={urls!r}, but a token needs an https URL")
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
-        self._stamp = ""  # From the last refusal of an attempt.
+        self._producers = ProducerPool()
         self._clock_offset = 0  # From the last reply to an attempt.
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._timeout_seconds = timeout_seconds
@@ -155,10 +158,34 @@ class Transport:
             time.sleep(random.uniform(0.5, 1) * backoff_seconds)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
+    def _open_while_responsive(self, request: urllib.request.Request) -> http.client.HTTPResponse:
+        """Raise TimeoutError early if the node also ignores a probe. One that is only busy gets `timeout_seconds`."""
+        result: futures.Future[http.client.HTTPResponse] = futures.Future()
+
+        def open_request() -> None:
+            try:
+                result.set_result(self._opener.open(request, timeout=self._timeout_seconds))
+            except Exception as error:
+                result.set_exception(error)
+
+        if len(self._urls) == 1:
+            open_request()
+            return result.result()
+        node_url = max((url for url in self._urls if request.full_url.startswith(url + "/")), key=len)
+        threading.Thread(target=open_request, daemon=True).start()  # urllib cannot cancel a request.
+        while not futures.wait([result], PROBE_INTERVAL_SECONDS).done:
+            try:
+                self._opener.open(node_url + "/healthz", timeout=PROBE_TIMEOUT_SECONDS).close()
+            except (OSError, http.client.HTTPException) as error:
+                if not result.done():
+                    result.add_done_callback(lambda _: result.exception() or result.result().close())
+                    raise TimeoutError(f"timed out, and the node does not answer a probe: {error}") from error
+        return result.result()
+
     def _open(self, method: str, url: str, body: bytes | None, headers: Mapping[str, str]) -> http.client.HTTPResponse:
         request = urllib.request.Request(url, body, {**self._headers, **headers}, method=method)
         try:
-            reply: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout_seconds)
+            reply = self._open_while_responsive(request)
         except OSError as error:
             # A node that refuses a token closes the connection, and urllib reads no reply during an upload.
             if not (body and request.type == "https" and is_interrupted_upload(error)):
@@ -177,33 +204,37 @@ class Transport:
 
     def send_write(self, path: str, body: bytes, content_type: str) -> bytes:
         """Call POST like send_request. The write takes effect at most once, and not after this has returned."""
-        attempts = AttemptSequence(self._stamp)
+        may_be_stored = False
 
-        def open_attempt(url: str) -> http.client.HTTPResponse:
-            headers = {"Content-Type": content_type, ATTEMPT_HEADER: attempts.format_next_header(self._clock_offset)}
-            return self._open("POST", url + path, body, headers)
+        def send_attempt(url: str) -> bytes:
+            nonlocal may_be_stored
+            header = producer.format_header(self._clock_offset, may_be_stored)
+            headers = {"Content-Type": content_type, ATTEMPT_HEADER: header}
+            try:
+                with translate_network_errors(), self._open("POST", url + path, body, headers) as reply:
+                    if cluster_time := reply.headers[TIME_HEADER]:
+                        self._clock_offset = int(cluster_time) - time.time_ns()
+                    return read_body(require_success(reply))
+            except PhasorDBError as error:
+                may_be_stored |= error.may_be_stored
+                raise
 
         def read_reply(url: str) -> bytes:
-            refusals: list[PhasorDBError] = []
-            while True:
-                refusal_header = None
-                try:
-                    with translate_network_errors(), open_attempt(url) as reply:
-                        if cluster_time := reply.headers[TIME_HEADER]:
-                            self._clock_offset = int(cluster_time) - time.time_ns()
-                        if refusal_header := reply.headers[ATTEMPT_HEADER]:
-                            attempts.apply_refusal(refusal_header)
-                            self._stamp = attempts.stamp
-                        return read_body(require_success(reply))
-                except PhasorDBError as error:
-                    attempts.record_failure(error.may_be_stored)
-                    if not refusal_header or len(refusals) == MAX_STAMP_RENEWALS:
-                        attempts.is_retry |= error.may_be_stored and not refusal_header
-                        error.may_be_stored |= any(refusal.may_be_stored for refusal in refusals)
-                        raise
-                    refusals.append(error)
+            clock_offset = self._clock_offset
+            try:
+                return send_attempt(url)
+            except PhasorDBError as error:
+                # A wrong clock of this host costs one attempt, which does not need `retry_seconds`.
+                if (
+                    may_be_stored
+                    or not error.retryable
+                    or abs(self._clock_offset - clock_offset) < MAX_LEAD_NANOSECONDS
+                ):
+                    raise
+            return send_attempt(url)
 
-        return self.run_with_retries(read_reply)
+        with self._producers.acquire_producer() as producer:
+            return self.run_with_retries(read_reply)
 
     def send_request(
         self,
