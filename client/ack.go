@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
@@ -25,10 +25,12 @@ func (w *Writer) newAck() *Ack {
 	return ack
 }
 
-// newRequestAck is newAck for a write that belongs to the attempt of ctx, if that has one.
+// newRequestAck is newAck for a write that belongs to the HTTP request of ctx, if that has one.
 func (w *Writer) newRequestAck(ctx context.Context) *Ack {
 	ack := w.newAck()
-	ack.write.Attempt = fencing.GetAttempt(ctx)
+	if request, isSet := dedup.GetRequest(ctx); isSet {
+		ack.write.SetRequest(request, w.client.routes.getClusterID())
+	}
 	return ack
 }
 

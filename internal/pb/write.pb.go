@@ -300,18 +300,17 @@ func (x *AttemptSpan) GetEnd() uint32 {
 	return 0
 }
 
-// WriteAttempt identifies one attempt of a request that its client may repeat
-// through another producer. The client sets it, and no producer changes it.
+// WriteAttempt is how release 0.4.0 orders the attempts of an HTTP request. Later
+// releases need it only to work with its gateways and owners, at format version 4.
 type WriteAttempt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request uint64                 `protobuf:"fixed64,1,opt,name=request,proto3" json:"request,omitempty"` // A random number, the same in all attempts.
 	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`    // Higher than in all earlier attempts.
-	// True if an earlier attempt may still be in progress. The owner then refuses lower numbers.
+	// True if an earlier attempt may still be in progress. An owner of 0.4.0 then refuses lower numbers.
 	IsRetry bool `protobuf:"varint,3,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	// From any earlier AttemptRefusal. An owner refuses the ranges that it acquired
-	// after it, because a previous owner may have stored a later attempt.
+	// An owner refuses the ranges that it acquired after it. One of a later release does so only without `is_repeated`.
 	Stamp *OwnershipStamp `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// An earlier attempt may have stored mutations. The owner only acknowledges those.
+	// The owner must look up the marks of previous owners too. Only a gateway of 0.4.0 leaves it false.
 	IsRepeated    bool `protobuf:"varint,5,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -382,13 +381,15 @@ func (x *WriteAttempt) GetIsRepeated() bool {
 	return false
 }
 
-// RequestMark identifies a mutation of one stream in all attempts of its request.
+// RequestMark identifies a mutation of one stream in all attempts of an HTTP request.
 type RequestMark struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	// From the client, in Unix nanoseconds. It orders the evictions of marks.
-	StartTime     uint64 `protobuf:"fixed64,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // Increases from 1 among the mutations with this key.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Producer uint64                 `protobuf:"fixed64,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	Number   uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"` // Of the request. It is close to the Unix time in nanoseconds of its first attempt.
+	Index    uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`    // Increases from 1 among the mutations of the request.
+	// From format version 5: a nonzero hash of the request's points. With 0, the producer
+	// has only this request, and `number` can differ between its attempts.
+	Digest        uint32 `protobuf:"fixed32,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,16 +424,16 @@ func (*RequestMark) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *RequestMark) GetKey() uint64 {
+func (x *RequestMark) GetProducer() uint64 {
 	if x != nil {
-		return x.Key
+		return x.Producer
 	}
 	return 0
 }
 
-func (x *RequestMark) GetStartTime() uint64 {
+func (x *RequestMark) GetNumber() uint64 {
 	if x != nil {
-		return x.StartTime
+		return x.Number
 	}
 	return 0
 }
@@ -440,6 +441,13 @@ func (x *RequestMark) GetStartTime() uint64 {
 func (x *RequestMark) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *RequestMark) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -921,7 +929,9 @@ type WriteResponse struct {
 	// In a refusal with `accepted_count`: the client fails its deletions and updates of tags that the node has not accepted.
 	FailsAuditedMutations bool `protobuf:"varint,9,opt,name=fails_audited_mutations,json=failsAuditedMutations,proto3" json:"fails_audited_mutations,omitempty"`
 	// The node has received further bytes of a request that arrives slowly.
-	IsReceiving   bool `protobuf:"varint,10,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	IsReceiving bool `protobuf:"varint,10,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	// With `failed_number`: the node knows that those mutations are not stored.
+	IsUnstored    bool `protobuf:"varint,11,opt,name=is_unstored,json=isUnstored,proto3" json:"is_unstored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1032,13 @@ func (x *WriteResponse) GetFailsAuditedMutations() bool {
 func (x *WriteResponse) GetIsReceiving() bool {
 	if x != nil {
 		return x.IsReceiving
+	}
+	return false
+}
+
+func (x *WriteResponse) GetIsUnstored() bool {
+	if x != nil {
+		return x.IsUnstored
 	}
 	return false
 }
@@ -1283,12 +1300,12 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\bis_retry\x18\x03 \x01(\bR\aisRetry\x121\n" +
 	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\x12\x1f\n" +
 	"\vis_repeated\x18\x05 \x01(\bR\n" +
-	"isRepeated\"T\n" +
-	"\vRequestMark\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
-	"\n" +
-	"start_time\x18\x02 \x01(\x06R\tstartTime\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\"k\n" +
+	"isRepeated\"o\n" +
+	"\vRequestMark\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\"k\n" +
 	"\x0eOwnershipStamp\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1334,7 +1351,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x0fKIND_RUN_POINTS\x10\x05\"M\n" +
 	"\x06Resend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\x89\x04\n" +
+	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xaa\x04\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
@@ -1346,7 +1363,9 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\rfailed_number\x18\b \x01(\x04R\ffailedNumber\x126\n" +
 	"\x17fails_audited_mutations\x18\t \x01(\bR\x15failsAuditedMutations\x12!\n" +
 	"\fis_receiving\x18\n" +
-	" \x01(\bR\visReceivingB\x11\n" +
+	" \x01(\bR\visReceiving\x12\x1f\n" +
+	"\vis_unstored\x18\v \x01(\bR\n" +
+	"isUnstoredB\x11\n" +
 	"\x0f_accepted_countB\x15\n" +
 	"\x13_committed_sequence\"\x9b\x01\n" +
 	"\fChannelBatch\x12.\n" +

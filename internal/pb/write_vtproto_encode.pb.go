@@ -263,20 +263,26 @@ func (m *RequestMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Digest != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Digest))
+		i--
+		dAtA[i] = 0x25
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.StartTime != 0 {
+	if m.Number != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartTime))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Number))
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Key != 0 {
+	if m.Producer != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Key))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Producer))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -718,6 +724,16 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnstored {
+		i--
+		if m.IsUnstored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsReceiving {
 		i--
 		if m.IsReceiving {
@@ -1131,14 +1147,17 @@ func (m *RequestMark) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Key != 0 {
+	if m.Producer != 0 {
 		n += 9
 	}
-	if m.StartTime != 0 {
+	if m.Number != 0 {
 		n += 9
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Digest != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1343,6 +1362,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsReceiving {
+		n += 2
+	}
+	if m.IsUnstored {
 		n += 2
 	}
 	n += len(m.unknownFields)

@@ -2,13 +2,43 @@ package producer
 
 import (
 	"encoding/binary"
-	"slices"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/series"
 )
+
+// attempt is one attempt of an HTTP request, which its client may repeat through another producer.
+type attempt struct {
+	request dedup.Request
+	message pb.WriteAttempt
+	// These cover all point blocks of the Write.
+	blockDigest uint64
+	blockCount  uint32
+}
+
+// SetRequest makes w an attempt of request. Call it before any Add method.
+func (w *Write) SetRequest(request dedup.Request, clusterID uint64) {
+	// Without a stamp, an owner of release 0.4.0 refuses the write. It would confuse the requests of a producer.
+	w.attempt = &attempt{request: request, message: pb.WriteAttempt{IsRepeated: true}}
+	if released := request.Attempt; released != nil {
+		// It looks up a repeated attempt in the marks of the previous owners, so no stamp needs to exclude those.
+		message, generation := &w.attempt.message, cluster.GetGeneration(w.routing.routes.GetRoute(0).Epoch)
+		message.Request, message.Number, message.IsRetry = request.Producer, released.Number, released.IsRetry
+		message.Stamp = &pb.OwnershipStamp{ClusterId: clusterID, Generation: generation, Revision: math.MaxInt64}
+	}
+}
+
+// addBlock returns the index of the next point block, which has the columns of s.
+func (a *attempt) addBlock(s *shard, block []byte) (index uint32) {
+	a.blockDigest = s.hashStream(a.blockDigest, xxhash.Sum64(block))
+	a.blockCount++
+	return a.blockCount
+}
 
 // hashStream returns a hash of its arguments and of the first stream of s.
 func (s *shard) hashStream(first, second uint64) uint64 {
@@ -19,64 +49,34 @@ func (s *shard) hashStream(first, second uint64) uint64 {
 	return xxhash.Sum64(hashed[:])
 }
 
-// makeRequestMark returns the identity of p in all attempts of its request. The key of points depends on all blocks, so an owner
-// never skips other content with the same index. Other mutations have a key for each stream, because attempts can select different streams.
+// makeRequestMark returns the identity of p in all attempts of its request. That of points depends on all blocks, so an owner never
+// skips other content with the same index. Each other mutation has its own producer, because attempts can select different streams.
 func (p *part) makeRequestMark() *pb.RequestMark {
-	attempt := p.write.Attempt
-	mark := &pb.RequestMark{Key: attempt.Message.Request ^ p.write.blockDigest, StartTime: attempt.StartTime, Index: p.payload.requestIndex}
-	if p.payload.block == nil {
-		mark.Key, mark.Index = p.shard.hashStream(attempt.Message.Request, uint64(p.payload.kind)), 1
+	a := p.write.attempt
+	mark := &pb.RequestMark{Producer: a.request.Producer, Number: a.request.Number, Index: p.payload.requestIndex}
+	hasSingleRequest := a.request.Attempt != nil
+	switch {
+	case p.payload.block == nil && hasSingleRequest:
+		mark.Producer, mark.Index = p.shard.hashStream(mark.Producer, uint64(p.payload.kind)), 1
+	case p.payload.block == nil:
+		mark.Producer, mark.Index = p.shard.hashStream(p.shard.hashStream(mark.Producer, mark.Number), uint64(p.payload.kind)), 1
+	case hasSingleRequest:
+		mark.Producer ^= a.blockDigest
+	default:
+		mark.Digest = uint32(a.blockDigest) | 1
 	}
 	return mark
 }
 
-// isOmitted reports whether the attempts before a have stored all columns of s. a may be nil.
-func (s *shard) isOmitted(a *fencing.Attempt) bool {
-	return a != nil && a.Ranges != nil && !s.containsRange(a.Ranges.HasRange)
-}
-
-func (s *shard) containsRange(isSelected func(rangeID uint32) bool) bool {
-	return slices.ContainsFunc(s.columns, func(column int32) bool { return isSelected(s.layout.columns[column].rangeID) })
-}
-
-func (s *shard) addRangesTo(set *fencing.RangeSet) {
-	for index := range s.columns {
-		set.AddRange(s.getColumn(index).rangeID)
-	}
-}
-
-// isRefused reports whether refusal applies to the columns of s in a. It covers all attempts with the
-// refused stamp, so that a change of owner costs one round trip however many requests are queued.
-func (s *shard) isRefused(a *fencing.Attempt, refusal *pb.AttemptRefusal) bool {
-	if a.Message.Request == refusal.Attempt.GetRequest() && a.Message.Number < refusal.MinNumber {
-		return true
-	}
-	own, refused := a.Message.Stamp, refusal.Attempt.GetStamp()
-	hasSameStamp := own.GetClusterId() == refused.GetClusterId() && own.GetGeneration() == refused.GetGeneration() &&
-		own.GetRevision() == refused.GetRevision()
-	return hasSameStamp && s.containsRange(func(rangeID uint32) bool {
-		_, isStale := slices.BinarySearch(refusal.StaleRanges, rangeID)
-		return isStale
-	})
-}
-
-// discardRefusedParts removes the unsent parts of l to which refusal applies.
-func (q *Queue) discardRefusedParts(l *link, refusal *pb.AttemptRefusal) {
-	for next := l.firstUnsent; next != nil; {
-		p := next
-		next = p.next
-		attempt := p.write.Attempt
-		if attempt == nil || !p.shard.isRefused(attempt, refusal) {
-			continue
+// failRefusedAttempts fails the unsent attempts of l to which a refusal by an owner of release 0.4.0 applies.
+func (q *Queue) failRefusedAttempts(l *link, refusal *pb.AttemptRefusal) {
+	failure := series.Errorf(series.CodeUnavailable, "%w", &dedup.AttemptRefusedError{MinAttemptNumber: refusal.MinNumber})
+	for p := l.firstUnsent; p != nil; p = p.next {
+		if a := p.write.attempt; a != nil && a.message.Request == refusal.Attempt.GetRequest() && a.message.Number == refusal.Attempt.GetNumber() {
+			p.write.failure = failure
 		}
-		p.shard.addRangesTo(&attempt.RefusedRanges)
-		if attempt.Message.Request == refusal.Attempt.GetRequest() {
-			attempt.MinNumber = max(attempt.MinNumber, refusal.MinNumber)
-		}
-		attempt.NextStamp = fencing.SelectNewerStamp(attempt.NextStamp, refusal.Stamp)
-		p.write.isRefused = true
-		q.discardPart(l, p)
 	}
+	q.discardCanceledParts(l)
 }
 
 // addToAttemptSpan assigns the next mutation of the message of r to attempt.

@@ -1,21 +1,21 @@
 package producer
 
 import (
+	"errors"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 
 // submitAttempt writes value to each range, in one mutation for each.
-func (f *fixture) submitAttempt(attempt *fencing.Attempt, value float64) *Write {
+func (f *fixture) submitAttempt(request dedup.Request, value float64) *Write {
 	write := MakeWrite(f.queue.GetRouting(), value)
-	write.Attempt = attempt
+	write.SetRequest(request, 1)
 	for rangeID := range f.routes {
 		write.AddFrames(f.newLayout(rangeID), batch.Frames{Times: []int64{1}, Values: []float64{value}, ColumnCount: 1})
 	}
@@ -23,98 +23,47 @@ func (f *fixture) submitAttempt(attempt *fencing.Attempt, value float64) *Write 
 	return &write
 }
 
-func TestRefusalOfAnAttemptAffectsOnlyItsStaleRanges(t *testing.T) {
-	for _, hasOtherFailure := range []bool{false, true} {
+func TestRequestMarksDependOnTheContent(t *testing.T) {
+	for _, released := range []*dedup.Attempt{nil, {Number: 1}} {
 		f := newFixture(t, Config{}, 2)
-		attempt := &fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, Number: 1}}
-		refused := f.submitAttempt(attempt, 10)
-		f.submitFrame(f.newLayout(0), 20)
-		c := f.completeHandshake("a")
-		spans := f.takeMessage(c).Attempts
-		require.Len(t, spans, 1)
-		require.Equal(t, []uint32{0, 2}, []uint32{spans[0].Start, spans[0].End})
-
-		f.deliverResponse(c, &pb.WriteResponse{
-			Refusal: pb.NewError(series.Errorf(series.CodeNotOwner, "refused")), AcceptedCount: new(uint64(0)),
-			AttemptRefusal: &pb.AttemptRefusal{Attempt: attempt.Message, StaleRanges: []uint32{0}},
-		})
-		f.requirePoints(c, point{1, 1, 10}, point{0, 1, 20})
-		require.False(t, f.isComplete[refused])
-		if hasOtherFailure {
-			f.queue.Abort(f.now, series.Errorf(series.CodeClosed, "closed"))
-			require.NotErrorIs(t, refused.Err(), fencing.ErrAttemptRefused, "range 1 is not durable, and not among the refused ranges")
-			continue
+		for _, value := range []float64{10, 10, 20} {
+			f.submitAttempt(dedup.Request{Producer: 7, Number: 8, Attempt: released}, value)
 		}
-		f.deliverResponse(c, &pb.WriteResponse{DurableCount: 2})
-		require.ErrorIs(t, refused.Err(), fencing.ErrAttemptRefused)
-		f.submitAttempt(&fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, Number: 2}, Ranges: &attempt.RefusedRanges}, 10)
-		f.requirePoints(c, point{0, 1, 10})
+		c := f.getConnection("a")
+		f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
+		message := f.takeMessage(c)
+		mutations := message.Mutations
+		require.Less(t, mutations[0].Request.Index, mutations[1].Request.Index)
+		require.Equal(t, mutations[1].Request, mutations[3].Request)
+		require.NotEqual(t, mutations[3].Request, mutations[5].Request)
+		require.Equal(t, released == nil, mutations[3].Request.Producer == mutations[5].Request.Producer)
+		require.Equal(t, released == nil, message.Attempts[0].Attempt.Stamp == nil, "release 0.4.0 must refuse a producer with several requests")
 	}
-}
-
-func TestRemainderMayBeStoredOnlyIfARefusedRangeMayHaveAMutation(t *testing.T) {
-	const lastRange = 1024
-	for name, test := range map[string]struct {
-		acknowledgedRange            int
-		losesConnection, mayBeStored bool
-	}{
-		"OtherRange":     {acknowledgedRange: lastRange},
-		"SameRange":      {mayBeStored: true},
-		"UnknownOutcome": {acknowledgedRange: lastRange, losesConnection: true, mayBeStored: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Config{}, lastRange+1)
-			attempt := &fencing.Attempt{Message: &pb.WriteAttempt{Request: 7}, StartTime: uint64(f.now.Add(-time.Second).UnixNano())}
-			write := MakeWrite(f.queue.GetRouting(), nil)
-			write.Attempt = attempt
-			for _, rangeID := range []int{test.acknowledgedRange, 0} {
-				write.AddFrames(f.newLayout(rangeID), batch.Frames{Times: []int64{1}, Values: []float64{1}, ColumnCount: 1})
-			}
-			expected := &fencing.Remainder{StartTime: uint64(f.now.UnixNano()), MayBeStored: test.mayBeStored}
-			expected.Ranges.AddRange(0)
-			f.submitWrite(&write)
-			c := f.completeHandshake("a")
-			f.takeMessage(c)
-			if test.losesConnection {
-				f.breakConnection(c)
-				f.advanceClock(time.Second)
-				c = f.completeHandshake("a")
-				f.takeMessage(c)
-			}
-			f.deliverResponse(c, &pb.WriteResponse{
-				Refusal: pb.NewError(series.Errorf(series.CodeNotOwner, "refused")), AcceptedCount: new(uint64(1)), DurableCount: 1,
-				AttemptRefusal: &pb.AttemptRefusal{Attempt: attempt.Message, StaleRanges: []uint32{0}},
-			})
-			require.ErrorIs(t, write.Err(), fencing.ErrAttemptRefused)
-			require.Equal(t, expected, attempt.GetRemainder())
-		})
-	}
-}
-
-func TestRequestMarksDependOnTheContentAndNotOnTheOmittedRanges(t *testing.T) {
-	f := newFixture(t, Config{}, 2)
-	message, remaining := &pb.WriteAttempt{Request: 7}, new(fencing.RangeSet)
-	remaining.AddRange(1)
-	f.submitAttempt(&fencing.Attempt{Message: message}, 10)
-	f.submitAttempt(&fencing.Attempt{Message: message, Ranges: remaining}, 10)
-	f.submitAttempt(&fencing.Attempt{Message: message, Ranges: remaining}, 20)
-	c := f.getConnection("a")
-	f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
-	mutations := f.takeMessage(c).Mutations
-	require.Less(t, mutations[0].Request.Index, mutations[1].Request.Index)
-	require.Equal(t, mutations[1].Request, mutations[2].Request)
-	require.NotEqual(t, mutations[2].Request.Key, mutations[3].Request.Key)
 }
 
 func TestFailedAttemptSendsNoLaterMutation(t *testing.T) {
-	f := newFixture(t, Config{}, 2)
-	failed := f.submitAttempt(&fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, IsRepeated: true}}, 10)
-	f.submitFrame(f.newLayout(0), 20)
-	c := f.getConnection("a")
-	f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
-	refusal := pb.NewError(series.Errorf(series.CodeUnavailable, "unknown outcome"))
-	f.deliverResponse(c, &pb.WriteResponse{Refusal: refusal, AcceptedCount: new(uint64(0)), FailedNumber: f.takeMessage(c).Mutations[0].Number})
-	f.requirePoints(c, point{0, 1, 20})
-	require.ErrorContains(t, failed.Err(), "unknown outcome")
-	require.True(t, series.AsError(failed.Err()).MayBeStored)
+	for name, test := range map[string]struct {
+		response    *pb.WriteResponse
+		mayBeStored bool
+	}{
+		"UnknownOutcome": {&pb.WriteResponse{FailedNumber: 1}, true},
+		"Unstored":       {&pb.WriteResponse{FailedNumber: 1, IsUnstored: true}, false},
+		"OldOwner":       {&pb.WriteResponse{AttemptRefusal: &pb.AttemptRefusal{Attempt: &pb.WriteAttempt{Request: 7, Number: 1}, MinNumber: 9}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Config{}, 2)
+			failed := f.submitAttempt(dedup.Request{Producer: 7, Attempt: &dedup.Attempt{Number: 1}}, 10)
+			f.submitFrame(f.newLayout(0), 20)
+			c := f.getConnection("a")
+			f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
+			f.takeMessage(c)
+			test.response.Refusal, test.response.AcceptedCount = pb.NewError(series.Errorf(series.CodeNotOwner, "refused")), new(uint64(0))
+			f.deliverResponse(c, test.response)
+			f.requirePoints(c, point{0, 1, 20})
+			require.True(t, f.isComplete[failed])
+			require.Equal(t, test.mayBeStored, series.AsError(failed.Err()).MayBeStored)
+			_, isRefused := errors.AsType[*dedup.AttemptRefusedError](failed.Err())
+			require.Equal(t, test.response.AttemptRefusal != nil, isRefused)
+		})
+	}
 }

@@ -33,7 +33,7 @@ func (l *link) hasSentPart(write *Write) bool {
 }
 
 // isStopped includes a failed attempt, because the request mark of a later part would also cover the part that has failed.
-func (w *Write) isStopped() bool { return w.isCanceled || (w.Attempt != nil && w.failure != nil) }
+func (w *Write) isStopped() bool { return w.isCanceled || (w.attempt != nil && w.failure != nil) }
 
 // discardCanceledParts removes unsent parts of l until the first one belongs to a write that is not stopped.
 func (q *Queue) discardCanceledParts(l *link) {

@@ -32,7 +32,7 @@ func (j *joiner) reset() {
 // addPart returns the part that p follows in a mutation, or nil if p starts one.
 func (j *joiner) addPart(p *part) (predecessor *part) {
 	pointCount := p.countPoints()
-	canJoin := p.payload.block != nil && p.write.Attempt == nil && p.firstShard == nil && (pointCount < minRequestPoints || p.isDivided())
+	canJoin := p.payload.block != nil && p.write.attempt == nil && p.firstShard == nil && (pointCount < minRequestPoints || p.isDivided())
 	if canJoin {
 		if open := j.findOpenMutation(p.shard); open != nil && open.last.payload.run == p.payload.run && open.pointCount+pointCount <= maxJoinedPoints {
 			predecessor, open.last = open.last, p

@@ -16,7 +16,7 @@ type payload struct {
 	referenceCount int32
 	interval       *pb.Interval
 	deletionID     uint64
-	requestIndex   uint32 // Among the point blocks of a Write with an Attempt.
+	requestIndex   uint32 // Among the point blocks of a Write with an attempt.
 	run            series.RunID
 	block          []byte
 	shard          *shard // The columns of block.
@@ -67,12 +67,8 @@ func (p *part) countPoints() int64 {
 }
 
 func (p *part) markMayBeStored() {
-	if p.write == nil {
-		return
-	}
-	p.write.mayBeStored = true
-	if attempt := p.write.Attempt; attempt != nil {
-		p.shard.addRangesTo(&attempt.WrittenRanges)
+	if p.write != nil {
+		p.write.mayBeStored = true
 	}
 }
 

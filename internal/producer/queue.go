@@ -137,9 +137,6 @@ func (q *Queue) submitWrite(now time.Time, write *Write) {
 	if q.lastSequence == 0 {
 		q.startTrial(now, write)
 	}
-	if write.Attempt != nil {
-		write.Attempt.RecordSubmission(now)
-	}
 	isRoutingCurrent := write.routing == q.routing
 	write.routing, write.submittedAt = nil, now
 	write.pendingCount = write.parts.length + 1

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 )
 
@@ -58,7 +57,7 @@ type requestEntry struct {
 	shard    *shard
 	layoutID uint64
 	isJoined bool // It belongs to the mutation of the previous entry.
-	attempt  *fencing.Attempt
+	attempt  *attempt
 	number   uint64
 	resend   *pb.Resend
 	request  *pb.RequestMark
@@ -146,7 +145,7 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		}
 		mutation.Points = buildBlock(r.entries[start:end])
 		if entry.attempt != nil {
-			r.addToAttemptSpan(entry.attempt.Message)
+			r.addToAttemptSpan(&entry.attempt.message)
 		}
 		r.message.Mutations = append(r.message.Mutations, mutation)
 	}

@@ -29,7 +29,7 @@ func (q *Queue) resetUnresolvedParts(l *link) {
 
 // makeEntry returns the entry of a part that is being sent.
 func (p *part) makeEntry() requestEntry {
-	entry := requestEntry{payload: p.payload, shard: p.shard, layoutID: p.shard.layoutID, isJoined: p.isJoined, attempt: p.write.Attempt}
+	entry := requestEntry{payload: p.payload, shard: p.shard, layoutID: p.shard.layoutID, isJoined: p.isJoined, attempt: p.write.attempt}
 	if !p.isNumbered {
 		return entry
 	}
@@ -51,7 +51,7 @@ func (q *Queue) failRefusedParts(l *link, response *pb.WriteResponse, failure *s
 		next = p.next
 		if p.sequence == response.FailedNumber || (response.FailsAuditedMutations && p.payload.kind.IsAudited()) {
 			p.write.failure = failure
-			p.write.mayBeStored = p.write.mayBeStored || p.sequence == response.FailedNumber
+			p.write.mayBeStored = p.write.mayBeStored || (p.sequence == response.FailedNumber && !response.IsUnstored)
 			q.discardPart(l, p)
 		}
 	}

@@ -247,7 +247,7 @@ func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse
 			s.windowBytes, s.fullAt, l.lastFailure = initialWindowBytes, now, refusal
 		}
 		if response.AttemptRefusal != nil {
-			q.discardRefusedParts(l, response.AttemptRefusal)
+			q.failRefusedAttempts(l, response.AttemptRefusal)
 		}
 	} else {
 		if !staysOpen && !refusal.MayBeStored {

@@ -3,10 +3,7 @@ package producer
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
@@ -23,18 +20,14 @@ const (
 type Write struct {
 	// Token identifies the write to the driver.
 	Token any
-	// Attempt may be nil. Set it before any call of an Add method.
-	Attempt *fencing.Attempt
 	// Run is zero for ordinary points. Set it before any call of AddFrames.
 	Run series.RunID
+	// attempt is nil without a call of SetRequest.
+	attempt *attempt
 
 	// Submit takes over routing and parts.
 	routing *Routing
 	parts   partList
-
-	// With an Attempt, these cover all point blocks, including the omitted ones.
-	blockDigest uint64
-	blockCount  uint32
 
 	blockBytes   int64
 	offset       int64   // In the leadWindow.
@@ -43,7 +36,6 @@ type Write struct {
 	pendingCount int
 	mayBeStored  bool
 	isCanceled   bool
-	isRefused    bool // An owner has refused its Attempt.
 	failure      *series.Error
 }
 
@@ -85,12 +77,8 @@ func (w *Write) AddDeletion(layout *Layout, kind pb.Mutation_Kind, interval *pb.
 }
 
 func (w *Write) addPayload(s *shard, content *payload) {
-	if w.Attempt != nil && content.block != nil {
-		w.blockCount++
-		w.blockDigest, content.requestIndex = s.hashStream(w.blockDigest, xxhash.Sum64(content.block)), w.blockCount
-	}
-	if s.isOmitted(w.Attempt) {
-		return
+	if w.attempt != nil && content.block != nil {
+		content.requestIndex = w.attempt.addBlock(s, content.block)
 	}
 	content.shard, content.referenceCount = s, 1
 	w.blockBytes += int64(len(content.block))
@@ -99,15 +87,10 @@ func (w *Write) addPayload(s *shard, content *payload) {
 
 // Err returns nil if the write is durable, and otherwise a *series.Error. Call it after CompleteWrite.
 func (w *Write) Err() error {
-	var failure series.Error
-	switch {
-	case w.failure != nil:
-		failure = *w.failure
-	case w.isRefused:
-		failure = *series.AsError(fencing.ErrAttemptRefused)
-	default:
+	if w.failure == nil {
 		return nil
 	}
+	failure := *w.failure
 	failure.MayBeStored = w.mayBeStored
 	return &failure
 }

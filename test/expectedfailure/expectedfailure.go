@@ -20,21 +20,11 @@ type Reporter interface {
 // RequireFailure is for a bug that shows in every run. It fails the test unless the message of checkError contains expectedMessage.
 func RequireFailure(t Reporter, checkError error, expectedMessage string) {
 	t.Helper()
-	if checkError == nil {
-		t.Errorf("the check passed, expected the failure %q: if the bug is fixed, require success and remove its known issue", expectedMessage)
-		return
-	}
-	AllowFailure(t, checkError, expectedMessage)
-}
-
-// AllowFailure is for a bug that shows only in some runs. Unlike RequireFailure, it accepts a nil checkError.
-func AllowFailure(t Reporter, checkError error, expectedMessage string) {
-	t.Helper()
 	switch {
 	case expectedMessage == "":
 		t.Errorf("expectedMessage is empty, which would accept every failure")
 	case checkError == nil:
-		t.Logf("the expected failure %q did not occur in this run", expectedMessage)
+		t.Errorf("the check passed, expected the failure %q: if the bug is fixed, require success and remove its known issue", expectedMessage)
 	case strings.Contains(checkError.Error(), expectedMessage):
 		t.Logf("expected failure: %v", checkError)
 	default:

@@ -16,20 +16,18 @@ func (r *recordingReporter) Errorf(string, ...any) { r.hasFailed = true }
 
 func TestOnlyTheNamedFailureIsAccepted(t *testing.T) {
 	for name, test := range map[string]struct {
-		checkError               error
-		expectedMessage          string
-		failsRequire, failsAllow bool
+		checkError      error
+		expectedMessage string
+		fails           bool
 	}{
-		"named failure": {errors.New("3 ranges have no owner"), "no owner", false, false},
-		"other failure": {errors.New("3 points are lost"), "no owner", true, true},
-		"pass":          {nil, "no owner", true, false},
-		"empty message": {errors.New("3 points are lost"), "", true, true},
+		"named failure": {errors.New("3 ranges have no owner"), "no owner", false},
+		"other failure": {errors.New("3 points are lost"), "no owner", true},
+		"pass":          {nil, "no owner", true},
+		"empty message": {errors.New("3 points are lost"), "", true},
 	} {
-		requiring, allowing := &recordingReporter{TB: t}, &recordingReporter{TB: t}
+		requiring := &recordingReporter{TB: t}
 		RequireFailure(requiring, test.checkError, test.expectedMessage)
-		AllowFailure(allowing, test.checkError, test.expectedMessage)
-		require.Equal(t, test.failsRequire, requiring.hasFailed, name)
-		require.Equal(t, test.failsAllow, allowing.hasFailed, name)
+		require.Equal(t, test.fails, requiring.hasFailed, name)
 	}
 }
 

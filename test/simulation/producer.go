@@ -79,6 +79,9 @@ func (p *producerClient) run(ctx context.Context) {
 			p.pendingCount++
 			p.queue.Submit(p.scheduler.Now(), &write.queued)
 			p.executeActions()
+			for _, client := range p.workload.httpClients {
+				p.submitAttempt(client, sets)
+			}
 		}
 	}
 }
@@ -189,6 +192,6 @@ func (p *producerClient) recordRequest(connection *writeConnection, message *pb.
 	for _, mutation := range message.Mutations {
 		parts, err := connection.decoder.decodeMutation(mutation)
 		p.cluster.requireNoError(err)
-		connection.counted.sent = append(connection.counted.sent, sentMutation{parts, p.cluster.Now(), mutation.Resend != nil})
+		connection.counted.sent = append(connection.counted.sent, sentMutation{parts, p.cluster.Now(), mutation.Resend != nil || mutation.Request != nil})
 	}
 }

@@ -39,6 +39,8 @@ type workload struct {
 	sensors []*sensors
 	// subscriber is nil without Cluster.StartSubscriber.
 	subscriber *subscriberClient
+	// httpClients is nil without Cluster.StartHTTPClients.
+	httpClients []*httpClient
 }
 
 // clientWrite is one call of a producer.
@@ -49,8 +51,9 @@ type clientWrite struct {
 	streams     []*stream
 	modelWrites []*model.Write
 
-	submittedAt, completedAt time.Duration
-	isComplete               bool
+	submittedAt, completedAt   time.Duration
+	isComplete, isAcknowledged bool
+	isLateAttempt              bool
 }
 
 // streamSet is a list of streams that a producer writes together.
@@ -179,7 +182,10 @@ func (w *workload) completeWrite(write *clientWrite) {
 	}
 	outcome := model.Acknowledged
 	switch failure := series.AsError(write.queued.Err()); {
+	case failure == nil && write.isLateAttempt:
+		c.count(countLateAttempts)
 	case failure == nil:
+		write.isAcknowledged = true
 		c.count("acknowledged writes")
 	case !failure.Retryable():
 		c.Fail(checkNoError, "a write failed: %v", failure)

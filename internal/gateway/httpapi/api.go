@@ -14,7 +14,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -56,8 +55,6 @@ type api struct {
 	writer, bulkWriter *client.Writer
 	organizations      InfluxOrganizations
 	requestWriters     *semaphore.Weighted
-	// newestStamp is from the refusals of attempts. It is nil before the first one.
-	newestStamp atomic.Pointer[pb.OwnershipStamp]
 
 	writePool, queryPool, readAheadPool *budget.Pool
 	subscriptionPool, documentPool      *budget.Pool
@@ -81,10 +78,10 @@ func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganiza
 
 func (a *api) listRoutes() map[string]handlerFunc {
 	routes := map[string]handlerFunc{
-		"POST /v1/write":       a.fenceAttempts(a.handleWrite),
-		"DELETE /v1/points":    a.fenceAttempts(a.bufferBody(a.limitWriters(a.handleDeletePoints))),
-		"DELETE /v1/streams":   a.fenceAttempts(a.bufferBody(a.limitWriters(a.handleDeleteStreams))),
-		"PATCH /v1/streams":    a.fenceAttempts(a.bufferBody(a.limitWriters(a.handleUpdateTags))),
+		"POST /v1/write":       deduplicate(a.handleWrite),
+		"DELETE /v1/points":    deduplicate(a.bufferBody(a.limitWriters(a.handleDeletePoints))),
+		"DELETE /v1/streams":   deduplicate(a.bufferBody(a.limitWriters(a.handleDeleteStreams))),
+		"PATCH /v1/streams":    deduplicate(a.bufferBody(a.limitWriters(a.handleUpdateTags))),
 		"GET /v1/audit":        a.handleReadAuditLog,
 		"GET /v1/subscribe":    a.handleSubscribe,
 		"POST /v1/subscribe":   a.handleSubscribe,

@@ -1,84 +1,98 @@
 package httpapi
 
 import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
 
+// This file serves the form that attemptHeader has in release 0.4.0, as a producer with one request. Its number is the start time.
+
 const (
-	// attemptHeader has the form of a URL query. docs/http-api.md describes its parameters.
-	attemptHeader = "Phasordb-Attempt"
-	stampFormat   = "%x-%x-%x"
-	// timeHeader has the node's Unix time in nanoseconds, from which a client derives the parameter start_time.
-	timeHeader = "Phasordb-Time"
-	// A start_time that is further ahead would make the owners evict the marks of later requests.
-	maxStartTimeLead = 5 * time.Second
+	stampFormat = "%x-%x-%x"
+	// placeholderStamp is valid for a gateway of 0.4.0 too. A client assumes that an attempt without a stamp stores nothing.
+	placeholderStamp = "0-0-0"
 )
 
-// timedResponse sets timeHeader when the reply is sent.
-type timedResponse struct{ http.ResponseWriter }
-
-func (r timedResponse) WriteHeader(status int) {
-	r.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
-	r.ResponseWriter.WriteHeader(status)
+// remainder is the parameter ranges, which a client copies from a reply to its later attempts.
+type remainder struct {
+	// Ranges is a bitmap. Only a gateway of 0.4.0 clears bits, and its StartTime then applies only to the other ranges.
+	Ranges      [2048]byte
+	StartTime   uint64
+	MayBeStored bool
 }
 
-func (r timedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+var allRanges = [2048]byte(bytes.Repeat([]byte{0xff}, 2048))
 
-// fenceAttempts passes the attempt of a request to the owners. handler must return
-// fencing.ErrAttemptRefused only after all of its mutations are durable or refused.
-func (a *api) fenceAttempts(handler handlerFunc) handlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) error {
-		header := request.Header.Get(attemptHeader)
-		if header == "" {
-			return handler(response, request)
-		}
-		response = timedResponse{response}
-		attempt, err := parseAttempt(header)
-		if err != nil {
-			return series.Errorf(series.CodeInvalid, "parse the header %s: %v", attemptHeader, err)
-		}
-		// The owners would refuse it, which delays the other requests of the Writer by a round trip.
-		if stamp := a.newestStamp.Load(); attempt.Message.Stamp == nil && stamp != nil {
-			discardBody(response, request)
-			writeAttemptRefusal(response, fencing.ErrAttemptRefused, url.Values{"stamp": {formatStamp(stamp)}})
-			return nil
-		}
-		if lead := time.Until(time.Unix(0, int64(attempt.StartTime))); lead > maxStartTimeLead && !attempt.Message.IsRetry && attempt.Ranges == nil {
-			discardBody(response, request)
-			cause := series.Errorf(series.CodeUnavailable, "start_time is %v ahead of the header %s, so repeat the request with a new one", lead, timeHeader)
-			writeAttemptRefusal(response, cause, url.Values{"number": {strconv.FormatUint(attempt.Message.Number, 10)}})
-			return nil
-		}
-		err = handler(response, request.WithContext(fencing.WithAttempt(request.Context(), attempt)))
-		if !errors.Is(err, fencing.ErrAttemptRefused) {
-			return err
-		}
-		// A lost race stores an older stamp, which costs only another refusal.
-		a.newestStamp.Store(fencing.SelectNewerStamp(a.newestStamp.Load(), attempt.NextStamp))
-		writeAttemptRefusal(response, err, url.Values{
-			"stamp": {formatStamp(attempt.NextStamp)}, "ranges": {attempt.GetRemainder().Encode()},
-			"number": {strconv.FormatUint(attempt.MinNumber, 10)},
-		})
+func formatRemainder(startTime uint64, mayBeStored bool) string {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, &remainder{allRanges, startTime, mayBeStored}) // Its type has a fixed size.
+	return base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+func parseRemainder(text string) (*remainder, error) {
+	parsed := new(remainder)
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if err == nil {
+		_, err = binary.Decode(encoded, binary.LittleEndian, parsed)
+	}
+	if err != nil || len(encoded) != binary.Size(parsed) || parsed.StartTime > dedup.MaxRequestNumber {
+		return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
+	}
+	return parsed, nil
+}
+
+type releasedAttempt struct {
+	dedup.Request
+	hasStamp bool
+	// isFirst means that no earlier attempt has stored or will store anything, so the start time may still change.
+	isFirst bool
+}
+
+func serveReleasedAttempt(handler handlerFunc, response http.ResponseWriter, request *http.Request, parameters url.Values) error {
+	attempt, err := parseAttempt(parameters)
+	if err != nil {
+		return describeHeaderError(err)
+	}
+	if next := attempt.listCorrections(); len(next) > 0 {
+		discardBody(response, request)
+		writeAttemptRefusal(response, series.Errorf(series.CodeUnavailable,
+			"repeat the request with the parameters of the header %s, and a start_time from the header %s", attemptHeader, timeHeader), next)
 		return nil
 	}
+	err = handler(response, request.WithContext(dedup.WithRequest(request.Context(), attempt.Request)))
+	refused, isRefused := errors.AsType[*dedup.AttemptRefusedError](err)
+	if !isRefused {
+		return err
+	}
+	failure := *series.AsError(err)
+	failure.MayBeStored = true // The client must keep its start time.
+	writeAttemptRefusal(response, &failure, url.Values{
+		"number": {strconv.FormatUint(refused.MinAttemptNumber, 10)}, "ranges": {formatRemainder(attempt.Number, true)},
+	})
+	return nil
 }
 
-// discardBody precedes an early reply, because many clients read no reply until they have sent the body.
-func discardBody(response http.ResponseWriter, request *http.Request) {
-	_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(receiveTimeout))
-	_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes+1)
+// listCorrections returns the parameters that the client must change before anything is stored.
+func (a *releasedAttempt) listCorrections() url.Values {
+	next := url.Values{}
+	if !a.hasStamp {
+		next.Set("stamp", placeholderStamp)
+	}
+	if lead := measureLead(a.Number); a.isFirst && (lead > maxNumberLead || lead < -maxFirstNumberLag) {
+		next.Set("ranges", formatRemainder(uint64(time.Now().UnixNano()), false))
+	}
+	return next
 }
 
 func writeAttemptRefusal(response http.ResponseWriter, cause error, parameters url.Values) {
@@ -86,50 +100,37 @@ func writeAttemptRefusal(response http.ResponseWriter, cause error, parameters u
 	httpreply.WriteJSON(response, http.StatusPreconditionFailed, httpreply.NewErrorDocument(cause))
 }
 
-func formatStamp(stamp *pb.OwnershipStamp) string {
-	return fmt.Sprintf(stampFormat, stamp.GetClusterId(), stamp.GetGeneration(), stamp.GetRevision())
-}
-
-func parseAttempt(header string) (*fencing.Attempt, error) {
-	parameters, err := url.ParseQuery(header)
+func parseAttempt(parameters url.Values) (*releasedAttempt, error) {
+	producer, producerError := parseUnsigned(parameters, "request", 64)
+	number, numberError := parseUnsigned(parameters, "number", 64)
+	isRetry, retryError := strconv.ParseBool(parameters.Get("retry"))
+	if retryError != nil {
+		retryError = fmt.Errorf("retry: %w", retryError)
+	}
+	names := []string{"request", "number", "retry", "stamp", "ranges", "start_time"}
+	err := errors.Join(export.CheckParameters(parameters, names), producerError, numberError, retryError)
 	if err != nil {
 		return nil, err
 	}
-	if err := export.CheckParameters(parameters, []string{"request", "number", "retry", "stamp", "ranges", "start_time"}); err != nil {
-		return nil, err
+	stamp := parameters.Get("stamp")
+	if _, err := fmt.Sscanf(stamp, stampFormat, new(uint64), new(uint64), new(int64)); err != nil && stamp != "" {
+		return nil, fmt.Errorf("stamp=%.64q, expected the value of a reply", stamp)
 	}
-	message := new(pb.WriteAttempt)
-	if message.Request, err = strconv.ParseUint(parameters.Get("request"), 10, 64); err != nil {
-		return nil, fmt.Errorf("request: %w", err)
-	}
-	if message.Number, err = strconv.ParseUint(parameters.Get("number"), 10, 64); err != nil {
-		return nil, fmt.Errorf("number: %w", err)
-	}
-	if message.IsRetry, err = strconv.ParseBool(parameters.Get("retry")); err != nil {
-		return nil, fmt.Errorf("retry: %w", err)
-	}
-	if text := parameters.Get("stamp"); text != "" {
-		stamp := new(pb.OwnershipStamp)
-		if _, err := fmt.Sscanf(text, stampFormat, &stamp.ClusterId, &stamp.Generation, &stamp.Revision); err != nil || formatStamp(stamp) != text {
-			return nil, fmt.Errorf("stamp=%.64q, expected the value of a reply", text)
-		}
-		message.Stamp = stamp
-	}
-	attempt := &fencing.Attempt{Message: message}
-	message.IsRepeated = message.IsRetry
-	if text := parameters.Get("start_time"); text != "" {
-		if attempt.StartTime, err = strconv.ParseUint(text, 10, 63); err != nil {
-			return nil, fmt.Errorf("start_time: %w", err)
+	attempt := &releasedAttempt{dedup.Request{Producer: producer, Attempt: &dedup.Attempt{Number: number, IsRetry: isRetry}}, stamp != "", !isRetry}
+	if parameters.Get("start_time") != "" {
+		if attempt.Number, err = parseUnsigned(parameters, "start_time", 63); err != nil {
+			return nil, err
 		}
 	}
 	if text := parameters.Get("ranges"); text != "" {
-		remainder := fencing.DecodeRemainder(text)
-		if remainder == nil {
-			return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
+		previous, err := parseRemainder(text)
+		if err != nil {
+			return nil, err
 		}
-		attempt.RestrictToRemainder(remainder)
-	} else if attempt.StartTime == 0 && !message.IsRetry {
-		attempt.StartTime = uint64(time.Now().UnixNano())
+		isComplete := previous.Ranges == allRanges
+		if attempt.isFirst = attempt.isFirst && isComplete && !previous.MayBeStored; isComplete {
+			attempt.Number = max(attempt.Number, previous.StartTime)
+		}
 	}
 	return attempt, nil
 }

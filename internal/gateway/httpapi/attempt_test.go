@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
@@ -20,7 +22,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -35,6 +36,13 @@ type fencedRequest struct {
 func (s *testServer) newFencedRequest(id int, stamp, line, body string) *fencedRequest {
 	return &fencedRequest{s, line, body, url.Values{"request": {strconv.Itoa(id)}, "number": {"1"}, "retry": {"0"}, "stamp": {stamp}}}
 }
+
+// newNumberedRequest returns a request with the present time as its number.
+func (s *testServer) newNumberedRequest(producer int, line, body string) *fencedRequest {
+	return &fencedRequest{s, line, body, url.Values{"producer": {strconv.Itoa(producer)}, "number": {formatNumber(time.Now())}}}
+}
+
+func formatNumber(instant time.Time) string { return strconv.FormatInt(instant.UnixNano(), 10) }
 
 func (r *fencedRequest) sendAttempt(t *testing.T, header string) (status int, refusal url.Values) {
 	t.Helper()
@@ -60,7 +68,9 @@ func (r *fencedRequest) advanceAttempt(refusal url.Values) {
 // abandonAttempt returns the header of an attempt that has not arrived yet.
 func (r *fencedRequest) abandonAttempt() string {
 	header := r.parameters.Encode()
-	r.advanceAttempt(url.Values{"retry": {"1"}})
+	if !r.parameters.Has("producer") {
+		r.advanceAttempt(url.Values{"retry": {"1"}})
+	}
 	return header
 }
 
@@ -91,17 +101,25 @@ func TestAbandonedRequests(t *testing.T) {
 	t.Run("EndedRequest", func(t *testing.T) { testWriteOfAnEndedRequestIsNotSent(t, server) })
 	t.Run("ClosedConnection", func(t *testing.T) { testPausedNodeIgnoresTheRequestsOfClosedConnections(t, server) })
 	t.Run("LateRequestWithoutAnAttempt", func(t *testing.T) { testLateRequestWithoutAnAttemptReplacesNothing(t, server) })
+	t.Run("NumberOutOfRange", func(t *testing.T) { testNumberFromAWrongClockStoresNothing(t, server) })
+	t.Run("EarlierRequest", func(t *testing.T) { testAbandonedRequestDoesNotFollowTheNextOne(t, server) })
 	t.Run("RepeatedRequest", func(t *testing.T) { testRepeatedRequestTakesEffectOnce(t, server) })
-	t.Run("LateAttempts", func(t *testing.T) { testLateAttemptsAreRefusedAlsoByTheNextOwner(t, server) })
+	t.Run("LateAttempts", func(t *testing.T) { testLateAttemptsHaveNoEffectAlsoAtTheNextOwner(t, server) })
 }
 
-func testLateAttemptsAreRefusedAlsoByTheNextOwner(t *testing.T, s *testServer) {
+func testLateAttemptsHaveNoEffectAlsoAtTheNextOwner(t *testing.T, s *testServer) {
 	stamp := s.newFencedRequest(1, "", "POST /v1/write", formatPointWrite("late", 0)).sendUntilStored(t)
 	requests := []*fencedRequest{
 		s.newFencedRequest(2, stamp, "POST /v1/write", formatPointWrite("late", 1)),
 		s.newFencedRequest(3, stamp, "PATCH /v1/streams?stream=late", `{"tags":{"unit":"A"}}`),
 		s.newFencedRequest(4, stamp, "DELETE /v1/points?stream=late&start=0&end=2&time_unit=ns", ""),
 		s.newFencedRequest(5, stamp, "DELETE /v1/streams?stream=late", ""),
+	}
+	for _, request := range requests {
+		request.parameters.Set("start_time", formatNumber(time.Now()))
+	}
+	for index, request := range requests {
+		requests = append(requests, s.newNumberedRequest(index, request.line, request.body))
 	}
 	var abandoned []string
 	for _, request := range requests {
@@ -113,7 +131,7 @@ func testLateAttemptsAreRefusedAlsoByTheNextOwner(t *testing.T, s *testServer) {
 	deliverAbandonedAttempts := func() {
 		for index, request := range requests {
 			status, _ := request.sendAttempt(t, abandoned[index])
-			require.Equal(t, http.StatusPreconditionFailed, status, request.line)
+			require.Equal(t, http.StatusOK, status, request.line)
 		}
 		s.expectReply(t, "GET /v1/raw?stream=late", "", `{"times":[1],"values":[2]}`)
 		streams, err := s.client.Describe(t.Context(), []series.StreamID{id})
@@ -194,6 +212,11 @@ func TestRepeatedRequestsTakeEffectOnceThroughAnotherGatewayAndOwner(t *testing.
 		request.sendUntilStored(t) // Its reply is lost.
 		request.server = &gateway
 	}
+	for index, request := range requests {
+		numbered := s.newNumberedRequest(index, request.line, request.body)
+		numbered.sendUntilStored(t)
+		numbered.server, requests = &gateway, append(requests, numbered)
+	}
 	s.expectReply(t, "POST /v1/write", formatPointWrite("once", 2), `{"point_count":1}`)
 	repeatRequests := func() {
 		for _, request := range requests {
@@ -210,25 +233,45 @@ func TestRepeatedRequestsTakeEffectOnceThroughAnotherGatewayAndOwner(t *testing.
 	repeatRequests()
 }
 
-func TestAttemptIsRepeatedUnlessItsRemainderIsKnownToBeUnstored(t *testing.T) {
-	for _, isRetry := range []bool{false, true} {
-		for _, mayBeStored := range []bool{false, true} {
-			remainder := &fencing.Remainder{StartTime: 20, MayBeStored: mayBeStored}
-			remainder.Ranges.AddRange(16383)
-			attempt, err := parseAttempt(fmt.Sprintf("request=1&number=2&retry=%t&start_time=10&ranges=%s", isRetry, remainder.Encode()))
-			require.NoError(t, err)
-			require.Equal(t, &remainder.Ranges, attempt.Ranges)
-			require.Equal(t, isRetry || mayBeStored, attempt.Message.IsRepeated)
-
-			attempt.RecordSubmission(time.Unix(0, 30))
-			attempt.RecordSubmission(time.Unix(0, 40))
-			expectedStartTime := uint64(30)
-			if attempt.Message.IsRepeated {
-				expectedStartTime = remainder.StartTime
-			}
-			require.Equal(t, expectedStartTime, attempt.StartTime)
-		}
+func TestStartTimeOfAReleasedAttempt(t *testing.T) {
+	partial, err := binary.Append(nil, binary.LittleEndian, &remainder{StartTime: 20})
+	require.NoError(t, err)
+	for header, expected := range map[string]struct {
+		number  uint64
+		isFirst bool
+	}{
+		"retry=0": {10, true},
+		"retry=1": {10, false},
+		"retry=0&ranges=" + formatRemainder(20, false):                    {20, true},
+		"retry=0&ranges=" + formatRemainder(20, true):                     {20, false},
+		"retry=0&ranges=" + base64.RawURLEncoding.EncodeToString(partial): {10, false},
+	} {
+		parameters, err := url.ParseQuery("request=1&number=2&start_time=10&" + header)
+		require.NoError(t, err)
+		actual, err := parseAttempt(parameters)
+		require.NoError(t, err)
+		require.Equal(t, expected.number, actual.Number, "%.30s", header)
+		require.Equal(t, expected.isFirst, actual.isFirst, "%.30s", header)
 	}
+}
+
+func testNumberFromAWrongClockStoresNothing(t *testing.T, s *testServer) {
+	request := s.newNumberedRequest(100, "POST /v1/write", formatPointWrite("clock", 1))
+	request.sendUntilStored(t)
+	request.body = formatPointWrite("clock", 2)
+	for _, parameters := range []string{formatNumber(time.Now().Add(time.Minute)), formatNumber(time.Now().Add(-time.Minute)) + "&first=1"} {
+		status, _ := request.sendAttempt(t, "producer=101&number="+parameters)
+		require.Equal(t, http.StatusServiceUnavailable, status, parameters)
+	}
+	require.NoError(t, s.checkValue(t, "clock", 1))
+}
+
+func testAbandonedRequestDoesNotFollowTheNextOne(t *testing.T, s *testServer) {
+	abandoned := s.newNumberedRequest(200, "POST /v1/write", formatPointWrite("ordered", 1))
+	s.newNumberedRequest(200, "POST /v1/write", formatPointWrite("ordered", 2)).sendUntilStored(t)
+	status, _ := abandoned.sendAttempt(t, abandoned.parameters.Encode())
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.NoError(t, s.checkValue(t, "ordered", 2))
 }
 
 func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {
@@ -243,19 +286,21 @@ func testMaxAttemptNumberLetsOtherRequestsRetry(t *testing.T, s *testServer) {
 	maxNumber := strconv.FormatUint(math.MaxUint64, 10)
 	stamp := s.newFencedRequest(7000, "", "POST /v1/write", formatPointWrite("max", 1)).sendUntilStored(t)
 	request := s.newFencedRequest(7001+1<<16, stamp, "POST /v1/write", formatPointWrite("max", 2))
-	request.sendAttempt(t, fmt.Sprintf("request=7001&number=%s&retry=1&stamp=%s", maxNumber, stamp))
-	var err error
-	if _, refusal := request.sendAttempt(t, request.parameters.Encode()); refusal.Get("number") == maxNumber {
-		err = fmt.Errorf("no retry can follow the attempt number %s", maxNumber)
+	request.parameters.Set("start_time", formatNumber(time.Now()))
+	for _, header := range []string{
+		fmt.Sprintf("request=7001&number=%s&retry=1&stamp=%s&start_time=%s", maxNumber, stamp, formatNumber(time.Now())),
+		request.abandonAttempt(), request.abandonAttempt(),
+	} {
+		status, _ := request.sendAttempt(t, header)
+		require.Equal(t, http.StatusOK, status, header)
 	}
-	expectedfailure.AllowFailure(t, err, "no retry can follow") // A move of the range between the requests hides it.
 }
 
 func testInvalidAttemptHeaderIsRefused(t *testing.T, s *testServer) {
 	request := s.newFencedRequest(0, "", "POST /v1/write", formatPointWrite("invalid", 1))
 	const valid = "request=1&number=1&retry=0"
 	for _, header := range []string{"request=1&number=1", "number=1&retry=0", valid + "&stamp=1-2", valid + "&ranges=00", valid + "&other=1", "%",
-		valid + "&start_time=-1"} {
+		valid + "&start_time=-1", "producer=1", "producer=1&number=1", "producer=x&number=2000000000000000000", "producer=1&number=" + formatNumber(time.Now()) + "&retry=1"} {
 		status, _ := request.sendAttempt(t, header)
 		require.Equal(t, http.StatusBadRequest, status, header)
 	}

@@ -3,13 +3,11 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
@@ -80,8 +78,8 @@ func (a *api) deleteEach(ctx context.Context, response http.ResponseWriter, stre
 			acks[index], err = writer.DeleteInterval(ctx, streams[index], *interval)
 		}
 	}
-	if err == nil {
-		err = waitForAcks(ctx, acks)
+	for index := 0; index < len(acks) && err == nil; index++ {
+		err = acks[index].Wait(ctx)
 	}
 	if err != nil {
 		failure := *series.AsError(err)
@@ -90,16 +88,4 @@ func (a *api) deleteEach(ctx context.Context, response http.ResponseWriter, stre
 	}
 	httpreply.WriteJSON(response, http.StatusOK, map[string]int{"stream_count": len(streams)})
 	return nil
-}
-
-// waitForAcks returns the refusal of an attempt only if there is no other failure.
-func waitForAcks(ctx context.Context, acks []*client.Ack) (refusal error) {
-	for _, ack := range acks {
-		if err := ack.Wait(ctx); errors.Is(err, fencing.ErrAttemptRefused) {
-			refusal = err
-		} else if err != nil {
-			return err
-		}
-	}
-	return refusal
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/phasordb/phasordb/internal/journal/requestmarks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
@@ -46,7 +46,7 @@ type Filter interface {
 // NewFilter returns an empty Filter.
 func NewFilter(request *pb.SliceFilter) (Filter, error) {
 	if request.SelectsMarks {
-		return markFilter{map[uint64]uint64{}, new(requestmarks.Table)}, nil
+		return markFilter{new(dedup.Table)}, nil
 	}
 	if len(request.Stream) == 0 {
 		return new(identityFilter), nil

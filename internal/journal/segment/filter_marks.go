@@ -1,19 +1,14 @@
 package segment
 
 import (
-	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/requestmarks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// markBytes is the size of a producer and of its highest mutation number, both little-endian.
-	// With the number 0, the first value is the size of a requestmarks.Table that follows.
-	markBytes = 16
 	// These bound the request marks of a block, and those of a filter's result.
 	maxBlockRequestMarks = 1024
 	maxSliceRequestMarks = 4096
@@ -22,74 +17,51 @@ const (
 	maxSegmentRequestMarks = 1 << 16
 )
 
-// selectRequestMarks returns the request marks for the summaries of a segment.
-func selectRequestMarks(all map[cluster.RangeEpoch]requestmarks.Table) map[cluster.RangeEpoch]requestmarks.Table {
-	var startTimes []uint64
-	for _, table := range all {
-		for _, mark := range table.Marks {
-			startTimes = append(startTimes, mark.StartTime)
+// limitRequests returns marks with at most maxCount of requests. They have no positions, so it evicts the lowest numbers.
+func limitRequests(marks dedup.Table, maxCount int) dedup.Table {
+	return marks.Merge(dedup.Table{}, dedup.Limits{WriterCount: dedup.NoLimits.WriterCount, RequestCount: maxCount})
+}
+
+// encodeMarks returns the marks for the summaries of a segment. writers has the highest number of each producer.
+func encodeMarks(writers map[cluster.RangeEpoch]map[uint64]uint64, requests map[cluster.RangeEpoch]dedup.Table) map[cluster.RangeEpoch]string {
+	var numbers []uint64
+	tables := make(map[cluster.RangeEpoch]dedup.Table, len(requests))
+	for key, table := range requests {
+		tables[key] = limitRequests(table, maxBlockRequestMarks)
+		for _, mark := range tables[key].Marks {
+			numbers = append(numbers, mark.Number)
 		}
 	}
-	var minStartTime uint64
-	if excessCount := len(startTimes) - maxSegmentRequestMarks; excessCount > 0 {
-		slices.Sort(startTimes)
-		minStartTime = startTimes[excessCount]
+	var minNumber uint64
+	if excessCount := len(numbers) - maxSegmentRequestMarks; excessCount > 0 {
+		slices.Sort(numbers)
+		minNumber = numbers[excessCount]
 	}
-	selected := make(map[cluster.RangeEpoch]requestmarks.Table, len(all))
-	for key, table := range all {
-		recentCount := 0
+	encoded := make(map[cluster.RangeEpoch]string, len(writers))
+	for key, numbersByProducer := range writers { // Each request has a number of its gateway's Writer.
+		table, recentCount := tables[key], 0
 		for _, mark := range table.Marks {
-			if mark.StartTime >= minStartTime {
+			if mark.Number >= minNumber {
 				recentCount++
 			}
 		}
-		table.Marks = slices.Clone(table.Marks)
-		table.KeepNewest(min(max(recentCount, minBlockRequestMarks), maxBlockRequestMarks))
-		selected[key] = table
-	}
-	return selected
-}
-
-func encodeMarks(numbersByProducer map[uint64]uint64, requests requestmarks.Table) []byte {
-	encoded := make([]byte, 0, len(numbersByProducer)*markBytes)
-	for _, producer := range slices.Sorted(maps.Keys(numbersByProducer)) {
-		encoded = binary.LittleEndian.AppendUint64(encoded, producer)
-		encoded = binary.LittleEndian.AppendUint64(encoded, numbersByProducer[producer])
-	}
-	if table := requests.Encode(); table != nil {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(len(table)))
-		encoded = append(binary.LittleEndian.AppendUint64(encoded, 0), table...)
+		for producer, number := range numbersByProducer {
+			table.Marks = append(table.Marks, dedup.Mark{Producer: producer, Number: number})
+		}
+		encoded[key] = string(limitRequests(table, max(recentCount, minBlockRequestMarks)).EncodeSummary())
 	}
 	return encoded
 }
 
-// VisitMarks decodes BlockSummary.Marks, ReadSliceResponse.Marks, or the block that a filter with SelectsMarks returns.
-// It adds the request marks to requests.
-func VisitMarks(encoded []byte, requests *requestmarks.Table, visit func(producer, number uint64)) {
-	for len(encoded) >= markBytes {
-		first, number := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[markBytes/2:])
-		encoded = encoded[markBytes:]
-		if number != 0 {
-			visit(first, number)
-			continue
-		}
-		tableBytes := min(first, uint64(len(encoded)))
-		requests.AddTable(requestmarks.Decode(encoded[:tableBytes]))
-		encoded = encoded[tableBytes:]
-	}
-}
-
-// markFilter selects the highest mutation number of each producer, and the newest request marks. It needs only the summaries.
-type markFilter struct {
-	numbers  map[uint64]uint64
-	requests *requestmarks.Table
-}
+// markFilter selects the marks of all Writers, and of the newest requests. It needs only the summaries.
+type markFilter struct{ marks *dedup.Table }
 
 func (f markFilter) OrderBlocks(summaries []BlockSummary) []int {
 	for _, summary := range summaries {
-		VisitMarks([]byte(summary.Marks), f.requests, func(producer, number uint64) { f.numbers[producer] = max(f.numbers[producer], number) })
+		if f.marks.AddSummaries([]byte(summary.Marks), cluster.Position{}); len(f.marks.Marks) > 4*maxSliceRequestMarks {
+			*f.marks = limitRequests(*f.marks, maxSliceRequestMarks)
+		}
 	}
-	f.requests.KeepNewest(maxSliceRequestMarks)
 	return nil
 }
 
@@ -102,5 +74,5 @@ func (markFilter) ListStreams() []series.StreamID { return nil }
 func (markFilter) AddBlock([]byte, uint64, uint64) error { return nil }
 
 func (f markFilter) GetResult() ([][]byte, series.Interval) {
-	return [][]byte{encodeMarks(f.numbers, *f.requests)}, series.AllTime
+	return [][]byte{limitRequests(*f.marks, maxSliceRequestMarks).EncodeSummary()}, series.AllTime
 }

@@ -7,25 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/record"
-	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
 func TestSegmentKeepsTheMarksOfItsNewestRequests(t *testing.T) {
 	const rangeCount, requestCount = 256, 300
-	all := map[cluster.RangeEpoch]requestmarks.Table{}
+	writers, requests := map[cluster.RangeEpoch]map[uint64]uint64{}, map[cluster.RangeEpoch]dedup.Table{}
 	for index := range uint32(rangeCount) {
-		var table requestmarks.Table
-		for key := range uint64(requestCount) {
-			table.AddMark(&pb.RequestMark{Key: key, StartTime: key, Index: 1})
+		var table dedup.Table
+		for number := range uint64(requestCount) {
+			table.Marks = append(table.Marks, dedup.Mark{Producer: number, Number: number, Index: 1})
 		}
-		all[cluster.RangeEpoch{Range: index}] = table
+		writers[cluster.RangeEpoch{Range: index}], requests[cluster.RangeEpoch{Range: index}] = nil, table
 	}
-	selected := selectRequestMarks(all)[cluster.RangeEpoch{}]
+	var selected dedup.Table
+	selected.AddSummaries([]byte(encodeMarks(writers, requests)[cluster.RangeEpoch{}]), cluster.Position{})
 	require.Len(t, selected.Marks, maxSegmentRequestMarks/rangeCount)
-	require.EqualValues(t, requestCount-len(selected.Marks), selected.MinStartTime)
+	require.EqualValues(t, requestCount-len(selected.Marks), selected.Evicted.MinRequestNumber)
 }
 
 func TestSummaryHasEachRequestMarkOrItsEviction(t *testing.T) {
@@ -36,7 +37,7 @@ func TestSummaryHasEachRequestMarkOrItsEviction(t *testing.T) {
 	for index := range uint32(mutationCount) {
 		for _, key := range random.Perm(requestCount) {
 			mutation := journaltest.MakeConstantPoints([]int64{1}, 1)
-			mutation.Number, mutation.Request = 1, &pb.RequestMark{Key: uint64(key), StartTime: uint64(key), Index: index + 1}
+			mutation.Number, mutation.Request = 1, &pb.RequestMark{Producer: uint64(key), Number: uint64(key), Index: index + 1}
 			builder.Add(layout, mutation)
 		}
 	}
@@ -44,13 +45,13 @@ func TestSummaryHasEachRequestMarkOrItsEviction(t *testing.T) {
 	require.NoError(t, err)
 
 	encoded := outline.GetSummary(outline.Coverage[0]).Marks
-	var requests requestmarks.Table
-	var producers []uint64
-	VisitMarks([]byte(encoded+encoded), &requests, func(producer, _ uint64) { producers = append(producers, producer) })
-	require.Equal(t, []uint64{producer, producer}, producers)
-	require.Len(t, requests.Marks, 2*maxBlockRequestMarks)
-	require.EqualValues(t, requestCount-maxBlockRequestMarks, requests.MinStartTime)
-	for key := requests.MinStartTime; key < requestCount; key++ {
-		require.EqualValues(t, mutationCount, requests.FindHighestIndex(key), "key=%d", key)
+	var table dedup.Table
+	table.AddSummaries([]byte(encoded+encoded), cluster.Position{})
+	require.Len(t, table.Marks, 2*(1+maxBlockRequestMarks))
+	table = table.Merge(dedup.Table{}, dedup.NoLimits)
+	require.Equal(t, dedup.Mark{Producer: producer, Number: 1}, table.Marks[0])
+	require.EqualValues(t, requestCount-maxBlockRequestMarks, table.Evicted.MinRequestNumber)
+	for key := table.Evicted.MinRequestNumber; key < requestCount; key++ {
+		require.Equal(t, dedup.Stored, table.FindOutcome(dedup.Mark{Producer: key, Number: key, Index: mutationCount}), "key=%d", key)
 	}
 }

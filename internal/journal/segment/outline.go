@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/requestmarks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
@@ -32,7 +32,7 @@ type BlockSummary struct {
 	// IdentityDigest is a hash of the streams, and of whether each gets points and metadata.
 	// It is zero if a stream may be deleted.
 	IdentityDigest uint64
-	// Marks has the highest mutation number of each producer and the request marks, for VisitMarks.
+	// Marks has the highest mutation number of each producer and the request marks, for dedup.Table.AddSummaries.
 	Marks string
 }
 
@@ -95,7 +95,7 @@ type OutlineBuilder struct {
 	layoutsByID         map[uint64]*layoutOutline
 	streamDeletionCount int
 	recordIntervals     []series.Interval
-	requests            map[cluster.RangeEpoch]requestmarks.Table
+	requests            map[cluster.RangeEpoch]dedup.Table
 	block               batch.Block
 }
 
@@ -121,11 +121,11 @@ func (b *OutlineBuilder) AddRecord(record *pb.Record) error {
 
 // BuildOutline requires that all records of the segment were added.
 func (b *OutlineBuilder) BuildOutline() *Outline {
-	summaries, numbers, requests := b.summarizeBlocks(), b.collectNumbers(), selectRequestMarks(b.requests)
+	summaries, marks := b.summarizeBlocks(), encodeMarks(b.collectNumbers(), b.requests)
 	outline := &Outline{Coverage: slices.SortedFunc(maps.Keys(summaries), CompareCoverage), recordIntervals: b.recordIntervals}
 	for _, key := range outline.Coverage {
 		summary := summaries[key]
-		summary.Marks = string(encodeMarks(numbers[key], requests[key]))
+		summary.Marks = marks[key]
 		outline.summaries = append(outline.summaries, summary)
 	}
 	return outline
@@ -137,7 +137,7 @@ func (b *OutlineBuilder) addLayout(layout *pb.Layout) {
 		added.columns[index] = makeStreamKey(column)
 	}
 	if b.layoutsByID == nil {
-		b.layoutsByID, b.requests = map[uint64]*layoutOutline{}, map[cluster.RangeEpoch]requestmarks.Table{}
+		b.layoutsByID, b.requests = map[uint64]*layoutOutline{}, map[cluster.RangeEpoch]dedup.Table{}
 	}
 	b.layouts = append(b.layouts, added)
 	b.layoutsByID[layout.Id] = added
@@ -173,8 +173,8 @@ func (b *OutlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
 
 func (b *OutlineBuilder) addRequestMark(key cluster.RangeEpoch, mark *pb.RequestMark) {
 	requests := b.requests[key]
-	if requests.AddMark(mark); len(requests.Marks) >= 2*maxBlockRequestMarks {
-		requests.KeepNewest(maxBlockRequestMarks)
+	if requests.Marks = append(requests.Marks, dedup.MakeRequestMark(mark)); len(requests.Marks) >= 2*maxBlockRequestMarks {
+		requests = limitRequests(requests, maxBlockRequestMarks)
 	}
 	b.requests[key] = requests
 }

@@ -34,13 +34,20 @@ type fixture struct {
 	authorizer  ingest.Authorizer
 	// stop ends the context of Run.
 	stop context.CancelFunc
-	// refusesPuts makes the writes to the object store fail.
-	refusesPuts atomic.Bool
+	// These make the requests to the object store fail.
+	refusesPuts, refusesReads atomic.Bool
 }
 
 type refusingStore struct {
 	objectstore.Store
-	refusesPuts *atomic.Bool
+	refusesPuts, refusesReads *atomic.Bool
+}
+
+func (s refusingStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if s.refusesReads.Load() {
+		return nil, series.Errorf(series.CodeUnavailable, "the object store refuses reads")
+	}
+	return s.Store.ReadAt(ctx, name, offset, length)
 }
 
 func (s refusingStore) Put(ctx context.Context, name string, data []byte) error {
@@ -75,7 +82,7 @@ func runWithJournal(t *testing.T, version cluster.FormatVersion, journal *fakeJo
 
 func (f *fixture) startNode() {
 	ctx, stop := context.WithCancel(f.t.Context())
-	objects := refusingStore{memory.New(), &f.refusesPuts}
+	objects := refusingStore{memory.New(), &f.refusesPuts, &f.refusesReads}
 	opened, err := Open(ctx, Dependencies{
 		Scheduler: task.System, Network: f.journal, ConfigStore: f.configStore, Objects: objects,
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) TreeStore {

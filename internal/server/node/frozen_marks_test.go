@@ -6,8 +6,6 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/phasordb/phasordb/internal/journal/marks"
 )
 
 // A flush that commits no root does not merge its marks.
@@ -16,8 +14,8 @@ func TestFlushMergesThePreviousMarksBeforeItsCommitCallback(t *testing.T) {
 		inc, err := f.node.getIncarnation()
 		require.NoError(t, err)
 		// No method exposes a pending merge, because every reader performs it first.
-		frozenRanges := reflect.ValueOf(inc.sequencer).Elem().FieldByName("marks").FieldByName("frozenRanges")
-		for producerID := range uint64(marks.MaxStoredCount + 1) {
+		frozenRanges := reflect.ValueOf(inc.sequencer).Elem().FieldByName("marks").Elem().FieldByName("frozenRanges")
+		for producerID := range uint64(17) {
 			f.writeNumberedPoint(producerID, 1, nil, 1)
 		}
 		inc.writer.CloseSegment(inc.ingest.FreezeMarks) // This is all that such a flush does to the marks.

@@ -50,8 +50,8 @@ func (c *groupClock) recordSample(member int, wallTime int64) {
 	c.samples[member] = clockSample{wallTime, c.scheduler.Now()}
 }
 
-// getBounds returns Unix nanoseconds. Without a sample, both are the node's clock.
-func (c *groupClock) getBounds() (earliest, latest int64) {
+// readClocks returns Unix nanoseconds. The medians differ for an even number of samples. Without a sample, they are the node's clock.
+func (c *groupClock) readClocks() (ownTime, lowMedian, highMedian int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.scheduler.Now()
@@ -61,12 +61,23 @@ func (c *groupClock) getBounds() (earliest, latest int64) {
 			times = append(times, sample.wallTime+int64(now.Sub(sample.receivedAt))) // Sub uses the monotonic clock.
 		}
 	}
-	ownTime := now.UnixNano()
+	ownTime = now.UnixNano()
 	if len(times) == 0 {
-		return ownTime, ownTime
+		return ownTime, ownTime, ownTime
 	}
 	slices.Sort(times)
-	return min(ownTime, times[(len(times)-1)/2]), max(ownTime, times[len(times)/2])
+	return ownTime, times[(len(times)-1)/2], times[len(times)/2]
+}
+
+func (c *groupClock) getBounds() (earliest, latest int64) {
+	ownTime, lowMedian, highMedian := c.readClocks()
+	return min(ownTime, lowMedian), max(ownTime, highMedian)
+}
+
+// getMedianTime is right while the clocks of a majority of the group are, whatever that of the node shows.
+func (c *groupClock) getMedianTime() int64 {
+	ownTime, lowMedian, highMedian := c.readClocks()
+	return min(max(ownTime, lowMedian), highMedian)
 }
 
 func (c *groupClock) getEarliestTime() int64 {

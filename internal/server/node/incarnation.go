@@ -91,13 +91,13 @@ func (n *Node) connectComponents(inc *incarnation) {
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
 		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(n.groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
-		GetLatestTime:  inc.clock.getLatestTime, ClockReady: inc.clock.ready,
+		GetLatestTime:  inc.clock.getLatestTime, GetMedianTime: inc.clock.getMedianTime, ClockReady: inc.clock.ready, ReadRootMarks: n.trees.ReadMarks,
 	})
 	inc.storeGate = storegate.New(n.identity, id, inc.ctx.Done())
 	inc.flushHealth = flush.NewHealth(n.scheduler)
 	inc.committer = flush.NewCommitter(flush.CommitterConfig{
 		Scheduler: n.scheduler, JournalID: id, Trees: n.trees, StoreGate: inc.storeGate, Pins: n.pins,
-		Health: inc.flushHealth, UpdateState: n.configStore.Update, EncodeMarks: inc.sequencer.EncodeMarks,
+		Health: inc.flushHealth, UpdateState: n.configStore.Update, Marks: inc.sequencer,
 		TakeStamp:       func() stamp.Stamp { return inc.changeLog.TakeFlushStamp(getState(), inc.clock.getLatestTime()) },
 		GetEarliestTime: inc.clock.getEarliestTime,
 	})

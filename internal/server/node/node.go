@@ -106,6 +106,7 @@ type TreeStore interface {
 	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
 	PlanUndoExpiry(ctx context.Context, expiry *tree.UndoExpiry, root []byte, cutoff int64) error
 	RequireAppliedDeletions(ctx context.Context, root []byte) error
+	ReadMarks(ctx context.Context, root []byte) ([]byte, error)
 	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,9 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
-	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // writeNumberedPoint returns the last response to a new connection that writes one point.
@@ -29,7 +26,7 @@ func (f *fixture) writeNumberedPoint(producerID, number uint64, resend *pb.Resen
 
 func TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
-		const evictedProducer, keptProducer = 100, 1
+		const evictedProducer, keptProducer = 100_000, 1
 		f.evictMark(evictedProducer)
 		require.NoError(t, <-f.startFlush())
 		flushed := f.getRange()
@@ -63,35 +60,41 @@ func TestManyProducersResendAfterFlushesAndMoves(t *testing.T) {
 	})
 }
 
-// evictMark lets evictedProducer write, and after a long time marks.MaxStoredCount producers from 1 on.
+// evictMark lets evictedProducer write, and after a flush storedMarkCount producers from 1 on.
 func (f *fixture) evictMark(evictedProducer uint64) {
-	const delay = 11 * time.Minute
-	time.Sleep(delay)
 	f.writeNumberedPoint(evictedProducer, 5, nil, 1)
 	require.NoError(f.t, <-f.startFlush())
-	time.Sleep(delay)
-	for producerID := range uint64(marks.MaxStoredCount) {
+	for producerID := range uint64(storedMarkCount) {
 		f.writeNumberedPoint(1+producerID, 5, nil, 1)
 	}
 }
 
 func TestOneOfManyProducersResendsAfterALongOutageAndAMove(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
-		f.evictMark(100)
-		f.flushAndTransfer()
-		var err error
-		if refusal := f.writeNumberedPoint(100, 6, &pb.Resend{Epoch: 1}, 2).Refusal; refusal != nil {
-			err = refusal.ToSeries()
+		const producerCount = 1000
+		f.writeNumberedPoint(0, 5, nil, 1)
+		for round := range uint64(2) {
+			require.NoError(t, <-f.startFlush())
+			time.Sleep(time.Hour)
+			for producerID := range uint64(producerCount) {
+				f.writeNumberedPoint(1+round*producerCount+producerID, 5, nil, 1)
+			}
 		}
-		expectedfailure.RequireFailure(t, err, "too many producers")
+		f.writeSingleRequests(10_000, 2*storedMarkCount, 0)
+		f.flushAndTransfer()
+		require.EqualValues(t, 1, f.writeNumberedPoint(0, 5, &pb.Resend{Epoch: 1}, 2).DurableCount)
+		require.EqualValues(t, 1, f.writeNumberedPoint(0, 6, &pb.Resend{Epoch: 1}, 3).DurableCount)
+		f.requireTimes(1, 3, 10_000)
 	})
 }
 
-func (f *fixture) checkSinglePoint() error {
-	times, err := f.queryTimes()
-	require.NoError(f.t, err)
-	if len(times) > 1 {
-		return errors.New("the mutation was applied again")
-	}
-	return nil
+func TestResendAfterTheLastFlushNeedsNoObjectStore(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		f.writeNumberedPoint(1, 5, nil, 1)
+		connected := f.connectWithHello(&pb.WriteHello{Producer: 2, Generation: 1, FirstGeneration: 1, NumbersMutations: true}, 1)
+		f.flushAndTransfer()
+		f.refusesReads.Store(true)
+		resend := &pb.Resend{Epoch: 1, CommittedSequence: connected.lastResponse.Load().GetCommittedSequence()}
+		require.EqualValues(t, 1, f.writeNumberedPoint(2, 1, resend, 2).DurableCount)
+	})
 }

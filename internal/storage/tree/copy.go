@@ -131,6 +131,7 @@ func (f *flush) writeCopiedRoot(copied rangeCopy) []byte {
 		{treeformat.EncodeMetadata(copied.metadata), location, &copied.root.Metadata},
 	})
 	copied.root.CatalogCopy = treeformat.Pointer{} // It belongs to the original's catalog.
+	copied.root.Marks = treeformat.Pointer{}
 	return copied.root.Encode()
 }
 

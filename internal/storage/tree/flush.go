@@ -53,6 +53,8 @@ type RangeUpdate struct {
 	EarliestTime int64
 	// Undone holds the deletions whose undo Deltas complete.
 	Undone DeletionSet
+	// EncodeMarks is nil if the marks of Root stay valid.
+	EncodeMarks MarkEncoder
 	Maintenance
 
 	// version is that of the new root, or 0 if the update does not raise it.
@@ -217,6 +219,9 @@ func (f *flush) flushUpdate(index int) rangeResult {
 			root, err = f.flushRangeDeferring(ctx, update)
 		} else {
 			root, err = f.flushRange(ctx, update)
+		}
+		if err == nil {
+			root, err = f.storeMarks(ctx, &f.updates[index], root)
 		}
 		return err
 	})

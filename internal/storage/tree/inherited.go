@@ -20,6 +20,9 @@ func predictInheritedReads(updates []RangeUpdate) (expected []*treeformat.Pointe
 		blob := root.Catalog
 		edgeBytes := min(typicalEdgeBytes, blob.Offset)
 		expected = append(expected, &treeformat.Pointer{Object: blob.Object, Offset: blob.Offset - edgeBytes, Length: edgeBytes + blob.Length})
+		if root.Marks.IsStored() {
+			expected = append(expected, &root.Marks)
+		}
 	}
 	return expected
 }

@@ -26,21 +26,28 @@ const (
 // retryingWriter is an HTTP client that repeats each write on other nodes. The history has one write for all attempts.
 type retryingWriter struct {
 	*Recorder
-	random       *rand.Rand
+	random *rand.Rand
+	// producer is 0 for the header of release 0.4.0, which uses stamp.
+	producer     uint64
 	stamp        string
 	failureCount int
 }
 
-// startRetryingHTTPWriter corrects points of streams, once the format version shows that every node checks attempts.
-func (r *Recorder) startRetryingHTTPWriter(seed uint64, streams []series.Stream) {
-	w := &retryingWriter{Recorder: r, random: rand.New(rand.NewPCG(seed, 1))}
-	r.tasks.Go(func() {
-		for isRunning := true; isRunning; isRunning = task.System.Sleep(r.running, versionPollInterval) {
-			if status, err := r.connection.Status(r.running); err == nil && status.FormatVersion >= int(cluster.FormatVersion4) {
-				task.System.Repeat(r.running, correctionInterval*r.rateDivisor, func() { w.correctPoint(r.getFocus(streams)) })
-			}
+// startRetryingHTTPWriters corrects points of streams with each form of attemptHeader, once the format version permits that form.
+func (r *Recorder) startRetryingHTTPWriters(seed uint64, streams []series.Stream) {
+	for index, minVersion := range []cluster.FormatVersion{cluster.FormatVersion4, cluster.FormatVersion5} {
+		w := &retryingWriter{Recorder: r, random: rand.New(rand.NewPCG(seed, 1+uint64(index)<<32))}
+		if minVersion == cluster.FormatVersion5 {
+			w.producer = rand.Uint64() | 1
 		}
-	})
+		r.tasks.Go(func() {
+			for isRunning := true; isRunning; isRunning = task.System.Sleep(r.running, versionPollInterval) {
+				if status, err := r.connection.Status(r.running); err == nil && status.FormatVersion >= int(minVersion) {
+					task.System.Repeat(r.running, correctionInterval*r.rateDivisor, func() { w.correctPoint(r.getFocus(streams)) })
+				}
+			}
+		})
+	}
 }
 
 // correctPoint writes and corrects a point. It then delivers the first attempt of the write, as a paused proxy would, and reads the point.
@@ -59,7 +66,7 @@ func (w *retryingWriter) correctPoint(stream series.Stream) {
 
 // writeRun withholds the first attempt, and sends the later ones.
 func (w *retryingWriter) writeRun(run client.Run) (deliverFirstAttempt func()) {
-	body, writes := encodeRuns(fmt.Sprintf("http-retry-%d", w.failureCount), run)
+	body, writes := encodeRuns(fmt.Sprintf("http-retry-%d-%d", w.producer&1, w.failureCount), run)
 	send := func(attempt string) (string, error) {
 		target := w.dialer.URL(w.pickAddress(w.random)) + "/v1/write"
 		return w.sendAttempt(w.lifetime, requestTimeout, http.MethodPost, target, attempt, body, &struct{}{})
@@ -70,6 +77,9 @@ func (w *retryingWriter) writeRun(run client.Run) (deliverFirstAttempt func()) {
 	writes[0].TakesEffectOnce = true
 	firstAttempt := parameters.Encode()
 	parameters.Set("retry", "1")
+	if w.producer != 0 {
+		firstAttempt = fmt.Sprintf("producer=%d&number=%d", w.producer, number)
+	}
 
 	complete := w.beginWrites(writes...)
 	var err error
@@ -77,8 +87,11 @@ func (w *retryingWriter) writeRun(run client.Run) (deliverFirstAttempt func()) {
 		minNumber, _ := strconv.ParseUint(parameters.Get("number"), 10, 64)
 		number = max(number+1, minNumber)
 		parameters.Set("number", fmt.Sprint(number))
-		var header string
-		if header, err = send(parameters.Encode()); err == nil || !series.AsError(err).Retryable() || w.running.Err() != nil {
+		header := parameters.Encode()
+		if w.producer != 0 {
+			header = firstAttempt
+		}
+		if header, err = send(header); err == nil || !series.AsError(err).Retryable() || w.running.Err() != nil {
 			break
 		}
 		refusal, _ := url.ParseQuery(header) // The node refuses the next attempt if a parameter is lost.

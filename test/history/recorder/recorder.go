@@ -125,7 +125,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r.startPipelinedOverwriter(pipelined)
 	r.startSharedOverwriters(shared)
 	r.startHTTPWriters(posted, shared)
-	r.startRetryingHTTPWriter(config.Seed, shared)
+	r.startRetryingHTTPWriters(config.Seed, shared)
 	r.startReaders()
 	for _, stream := range undone {
 		r.startUndoClient(stream)

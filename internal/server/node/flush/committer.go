@@ -35,6 +35,12 @@ type StoreGate interface {
 	RequireReadable(ctx context.Context) error
 }
 
+// MarkSource is *ingest.Sequencer.
+type MarkSource interface {
+	HasNewMarks(base *cluster.Range) bool
+	EncodeMarks(base *cluster.Range, readRoot func() ([]byte, error)) (record, root []byte, err error)
+}
+
 // CommitterConfig describes a Committer.
 type CommitterConfig struct {
 	Scheduler task.Scheduler
@@ -47,8 +53,7 @@ type CommitterConfig struct {
 	TakeStamp func() stamp.Stamp
 	// GetEarliestTime, unless nil, returns tree.RangeUpdate.EarliestTime.
 	GetEarliestTime func() int64
-	// EncodeMarks, unless nil, returns cluster.Flush.Marks.
-	EncodeMarks func(base *cluster.Range) []byte
+	Marks           MarkSource // It may be nil.
 	// UpdateState is the config store's Update.
 	UpdateState func(context.Context, cluster.Decision) (*cluster.State, error)
 }
@@ -109,8 +114,10 @@ func (c *Committer) flushTrees(
 ) (tree.SkippedRangesError, error) {
 	advance, finish := c.config.Health.trackProgress()
 	defer func() { finish(ctx.Err()) }()
-	// Without mutations or maintenance, a flush changes only the positions in its roots.
-	if !work.isEmpty() || slices.ContainsFunc(updates, hasMutations) {
+	encoders, recordMarks := c.makeMarkEncoders(updates)
+	hasNewMarks := slices.ContainsFunc(encoders, func(encoder tree.MarkEncoder) bool { return encoder != nil })
+	// Otherwise a flush changes only the positions in its roots.
+	if !work.isEmpty() || slices.ContainsFunc(updates, hasMutations) || hasNewMarks {
 		if err := c.config.StoreGate.WaitUntilConfirmed(ctx); err != nil {
 			return nil, err
 		}
@@ -128,7 +135,7 @@ func (c *Committer) flushTrees(
 		hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
-			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone,
+			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
 			Stamp: now, EarliestTime: earliestTime, IsInherited: len(update.Base.Pending) > 0,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
 		}
@@ -143,7 +150,7 @@ func (c *Committer) flushTrees(
 		CheckStore: func() error { return c.config.StoreGate.RequireReadable(ctx) },
 	}
 	if work.isEmpty() {
-		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, work) }
+		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, recordMarks, work) }
 	}
 	storeContext := objectstore.WithThrottlingObserver(ctx, c.config.Health.RecordThrottling)
 	roots, err := c.config.Trees.FlushWithHooks(storeContext, objectPrefix, inputs, hooks)
@@ -151,7 +158,7 @@ func (c *Committer) flushTrees(
 	if err != nil && !isPartial {
 		return nil, err
 	}
-	if err := c.commitRoots(ctx, updates, roots, work); err != nil {
+	if err := c.commitRoots(ctx, updates, roots, recordMarks, work); err != nil {
 		return nil, err
 	}
 	for _, update := range updates {
@@ -162,17 +169,27 @@ func (c *Committer) flushTrees(
 	return skipped, nil
 }
 
+// makeMarkEncoders returns nil for each update that keeps its marks. Any other encoder sets its element of recordMarks.
+func (c *Committer) makeMarkEncoders(updates []writebuffer.Update) (encoders []tree.MarkEncoder, recordMarks [][]byte) {
+	encoders, recordMarks = make([]tree.MarkEncoder, len(updates)), make([][]byte, len(updates))
+	for position, update := range updates {
+		if c.config.Marks != nil && update.Sequence > update.Base.Flushed.Sequence && c.config.Marks.HasNewMarks(update.Base) {
+			encoders[position] = func(readRoot func() ([]byte, error)) (root []byte, err error) {
+				recordMarks[position], root, err = c.config.Marks.EncodeMarks(update.Base, readRoot)
+				return root, err
+			}
+		}
+	}
+	return encoders, recordMarks
+}
+
 // commitRoots commits roots[i] for updates[i], unless it is nil.
-func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Update, roots [][]byte, work Maintenance) error {
+func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Update, roots, recordMarks [][]byte, work Maintenance) error {
 	var flushes []cluster.Flush
 	for position, root := range roots {
 		update := updates[position]
 		if root != nil && (work.isEmpty() || !bytes.Equal(root, update.Base.Root)) {
-			flush := cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence}
-			if c.config.EncodeMarks != nil && update.Sequence > update.Base.Flushed.Sequence {
-				flush.Marks = c.config.EncodeMarks(update.Base)
-			}
-			flushes = append(flushes, flush)
+			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence, Marks: recordMarks[position]})
 		}
 	}
 	decide := cluster.CommitFlushes(c.config.JournalID, flushes)

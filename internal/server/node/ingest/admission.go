@@ -22,8 +22,9 @@ var pollBackoff = retry.Backoff{Initial: 2 * time.Millisecond, Max: 64 * time.Mi
 
 // portion is consecutive mutations of a session, of which the journal takes all or none.
 type portion struct {
-	mutations []pendingMutation
-	sizeBytes int64 // Encoded.
+	mutations   []pendingMutation
+	hasRequests bool
+	sizeBytes   int64 // Encoded.
 	// costBytes is the size by which producers share. It exceeds sizeBytes if the mutations compress very well.
 	costBytes int64
 	// bufferBytes is the most that the mutations add to the buffers.
@@ -34,6 +35,7 @@ type portion struct {
 // It ends before a mutation that may be stored already, or needs a check of its tags.
 func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected portion) {
 	var decoded record.DecodedSize
+	var order attemptOrder
 	followsStreamDeletion := false
 	for index, pending := range mutations {
 		columnCount := len(pending.layout.ids)
@@ -47,27 +49,32 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 		}
 		sizeBytes := selected.sizeBytes + pending.sizeBytes
 		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
-		if index > 0 && (costBytes > maxCostBytes || pending.mayBeStored() || pending.needsTagCheck()) {
+		repeatsMutation := pending.request != nil && !order.addMutation(pending.request)
+		if index > 0 && (costBytes > maxCostBytes || pending.isOmitted() || repeatsMutation || pending.needsTagCheck()) {
 			break
 		}
-		selected = portion{mutations[:index+1], sizeBytes, costBytes, writebuffer.GetMaxCostBytes(decoded)}
+		selected = portion{mutations[:index+1], order != nil, sizeBytes, costBytes, writebuffer.GetMaxCostBytes(decoded)}
 	}
 	return selected
 }
 
 // admitPending journals the pending mutations, and waits for space if mayBlock.
 func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
-	if err := s.resolveResends(ctx, mayBlock); err != nil {
-		return err
-	}
-	if err := s.resolveRepetitions(ctx, mayBlock); err != nil {
+	if err := s.resolveOutcomes(ctx, mayBlock); err != nil {
 		return err
 	}
 	if err := s.waitForAudit(ctx, mayBlock); err != nil {
 		return err
 	}
 	for len(s.pending) > 0 {
-		if err := s.admitPortion(ctx, mayBlock); err != nil {
+		err := s.admitPortion(ctx, mayBlock)
+		if errors.Is(err, errOutcomeOutdated) {
+			for index := range s.pending {
+				s.pending[index].isResolved = false
+			}
+			err = s.resolveOutcomes(ctx, mayBlock)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -75,8 +82,8 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 }
 
 func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
-	if s.pending[0].mayBeStored() {
-		return s.skipDuplicates(ctx)
+	if s.pending[0].isOmitted() {
+		return s.skipDuplicates(ctx, mayBlock)
 	}
 	if s.pending[0].needsTagCheck() {
 		if !mayBlock {

@@ -1,26 +1,30 @@
 package ingest
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/journal/group"
-	"github.com/phasordb/phasordb/internal/journal/marks"
-	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// maxCachedMarks is the number of marks that an owner keeps for a range, besides those of its record, of its last flush and its inherited ones.
-	maxCachedMarks = 64
-	// The record of a range keeps a mark for at least markLifetime after the owner has flushed or inherited it.
-	markLifetime = 10 * time.Minute
+	// A root keeps maxTotalStoredCount divided by the number of ranges of each kind of mark, within these limits.
+	maxTotalStoredCount = 1 << 22
+	minStoredCount      = 1024
+	maxStoredCount      = 4096
+	// At format version 4, the record of the range has the marks instead, so that all servers hold those of all ranges.
+	maxTotalRecordedCount   = 1 << 21
+	maxRecordedRequestCount = 64
 	// maxMarkedLayoutBytes bounds the layouts that a markTracker retains.
 	maxMarkedLayoutBytes = 32 << 20
 	// stateUpdateDelay is the wait for the state that a replica has already seen.
@@ -29,52 +33,60 @@ const (
 
 // MarkReader is *group.SliceReader.
 type MarkReader interface {
-	ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) (marks.Table, error)
+	ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) (dedup.Table, error)
 }
 
 // rangeMarks has the marks of an ownedRange.
 type rangeMarks struct {
-	// loadMutex is held while inherited marks are read, and guards isSliceLoaded.
+	// loadMutex is held while the marks of slices are read, and guards isSliceLoaded.
 	loadMutex     task.Mutex
 	isSliceLoaded map[uint64]bool // By epoch.
 
-	// The mutex of the markTracker guards these fields.
-	table     marks.Table // Read it with mergeFrozen.
-	frozen    *frozenMarks
-	unflushed map[uint64]uint64 // The highest number of each producer since the last flush began.
-	// inheritedCount is the number of marks with the epoch of a previous owner after the last addition of some.
-	inheritedCount int
-	// The marks up to expired are older than markLifetime, and those up to expiring will be at expiresAt.
-	expired, expiring cluster.Position
-	expiresAt         time.Time
-	// cachedRequests has all request marks that the owner knows, and unflushedRequests the newest since the last flush began.
-	cachedRequests, unflushedRequests requestmarks.Table
+	// The mutex of the markTracker guards the next fields.
+	// table has the inherited marks, and those of Writers up to the last flush. Read it with mergeFrozen.
+	table        dedup.Table
+	hasAllSlices bool
+	// unreadRoot has the bounds of the inherited root's marks until they are in table.
+	unreadRoot dedup.Bounds
+	frozen     *frozenMarks
+	unflushed  map[uint64]uint64 // The highest number of each Writer since the last flush began.
+	cache      dedup.Cache       // The requests that this owner has committed.
 }
 
-// frozenMarks has the marks of a flush that are not yet in the table of their range.
+// frozenMarks has the Writers' marks of a flush that are not yet in the table of their range.
 type frozenMarks struct {
-	numbers    map[uint64]uint64 // By producer.
-	requests   requestmarks.Table
-	position   cluster.Position
-	rangeCount int // Of the cluster.
+	numbers  map[uint64]uint64 // By producer.
+	position cluster.Position
+	limits   dedup.Limits
 }
 
 // mergeFrozen returns the table after it has added the frozen marks. It requires the mutex of the markTracker.
-func (m *rangeMarks) mergeFrozen() marks.Table {
+func (m *rangeMarks) mergeFrozen() dedup.Table {
 	if m.frozen == nil {
 		return m.table
 	}
-	added := marks.Table{Requests: m.frozen.requests}
+	var added dedup.Table
 	for producer, number := range m.frozen.numbers {
-		added.Marks = append(added.Marks, marks.Mark{Producer: producer, Number: number, Position: m.frozen.position})
+		added.Marks = append(added.Marks, dedup.Mark{Producer: producer, Number: number, Position: m.frozen.position})
 	}
-	maxCount := maxCachedMarks + m.table.CountRetained(m.expired, m.frozen.rangeCount) + len(added.Marks) + m.inheritedCount
-	m.table, m.frozen = m.table.Merge(added, maxCount), nil
+	limits := m.frozen.limits
+	limits.WriterCount += len(added.Marks) // Their positions follow the mutations that are in flight.
+	m.table, m.frozen = m.table.Merge(added, limits), nil
 	return m.table
 }
 
-// markTracker follows the committed mutations of a journal. The zero value is ready.
+// findInTable counts the marks of an unread root as evicted. It requires the mutex of the markTracker.
+func (m *rangeMarks) findInTable(mutation dedup.Mark) dedup.Outcome {
+	table := m.mergeFrozen()
+	table.Evicted = table.Evicted.Unite(m.unreadRoot)
+	return table.FindOutcome(mutation)
+}
+
+// markTracker follows the mutations of a journal.
 type markTracker struct {
+	// getPresentNumber returns the number of a request that begins now.
+	getPresentNumber func() uint64
+
 	mutex sync.Mutex
 	// numbers has what is not yet in the ranges, so that the cost of a commit does not depend on its columns.
 	numbers               map[*boundLayout]uint64
@@ -83,17 +95,20 @@ type markTracker struct {
 	frozenRanges          []*ownedRange // Of the last freezeMarks.
 	committedPortionCount uint64
 	hasCommitted          task.Broadcast
-	// cachedRequestCount is the size of the cachedRequests of the rangeCount owned ranges.
-	cachedRequestCount, rangeCount int
+	// uncommitted has the last appended mutation of each HTTP client until it commits.
+	uncommitted map[requestKey]dedup.Mark
+	// cachedCount is the size of the caches of the rangeCount owned ranges.
+	cachedCount, rangeCount int
+}
+
+func newMarkTracker(getPresentNumber func() uint64) *markTracker {
+	return &markTracker{getPresentNumber: getPresentNumber, numbers: map[*boundLayout]uint64{}, uncommitted: map[requestKey]dedup.Mark{}}
 }
 
 // recordCommit receives each portion in journal order.
 func (t *markTracker) recordCommit(committed []pendingMutation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.numbers == nil {
-		t.numbers = map[*boundLayout]uint64{}
-	}
 	for _, pending := range committed {
 		if pending.request != nil {
 			t.recordRequest(pending)
@@ -128,25 +143,18 @@ func (t *markTracker) distributeNumbers() {
 	t.layoutBytes = 0
 }
 
-// freezeMarks reports whether a changed range has so many marks that its record may evict some.
-// Commits wait for it, so it leaves the merge of a large table to the next reader of that range.
-func (t *markTracker) freezeMarks(last uint64, now time.Time, rangeCount int) (causesEviction bool) {
+// freezeMarks reports whether a range has new marks. Commits wait for it, so it leaves the merge to the next reader of each range.
+func (t *markTracker) freezeMarks(last uint64, limits dedup.Limits) (hasNewMarks bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.distributeNumbers()
 	for _, owned := range t.unflushedRanges {
 		m := &owned.marks
-		minCount := max(len(m.mergeFrozen().Marks), len(m.unflushed))
-		position := cluster.Position{Epoch: owned.Epoch, Sequence: last}
-		if !now.Before(m.expiresAt) {
-			m.expired, m.expiring, m.expiresAt = m.expiring, position, now.Add(markLifetime)
-		}
-		m.frozen = &frozenMarks{numbers: m.unflushed, requests: m.unflushedRequests, position: position, rangeCount: rangeCount}
-		m.unflushed, m.unflushedRequests = nil, requestmarks.Table{}
-		causesEviction = causesEviction || minCount > marks.MaxStoredCount || len(m.mergeFrozen().Marks) > marks.MaxStoredCount
+		m.mergeFrozen()
+		m.frozen, m.unflushed = &frozenMarks{m.unflushed, cluster.Position{Epoch: owned.Epoch, Sequence: last}, limits}, nil
 	}
 	t.frozenRanges, t.unflushedRanges = t.unflushedRanges, nil
-	return causesEviction
+	return len(t.frozenRanges) > 0
 }
 
 // mergeFrozenRanges holds the mutex for one range at a time, so that commits continue.
@@ -162,35 +170,28 @@ func (t *markTracker) mergeFrozenRanges() {
 	}
 }
 
-func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table) {
-	requests := inherited.Requests
-	inherited.Requests.Marks = slices.Clone(requests.Marks)
-	inherited.Requests.KeepNewest(marks.MaxStoredCount) // Merge would sort them while commits wait.
+func (t *markTracker) addInherited(owned *ownedRange, inherited dedup.Table, limits dedup.Limits) {
+	limits.WriterCount = math.MaxInt                   // The next flush evicts those.
+	inherited = inherited.Merge(dedup.Table{}, limits) // This sorts most marks while commits continue.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previousCount := len(owned.marks.cachedRequests.Marks)
-	owned.marks.cachedRequests.AddTable(requests)
-	t.limitCachedRequests(&owned.marks.cachedRequests, previousCount)
-	owned.marks.table, owned.marks.inheritedCount = owned.marks.mergeFrozen().Merge(inherited, math.MaxInt), 0
-	for _, mark := range owned.marks.table.Marks {
-		if mark.Position.Epoch < owned.Epoch {
-			owned.marks.inheritedCount++
-		}
-	}
+	owned.marks.table = owned.marks.mergeFrozen().Merge(inherited, limits)
 }
 
-func (t *markTracker) findOutcome(owned *ownedRange, producer, number uint64, sentAfter cluster.Position) marks.Outcome {
+// findWriterOutcome requires the mutex.
+func (t *markTracker) findWriterOutcome(owned *ownedRange, mutation dedup.Mark) dedup.Outcome {
+	t.distributeNumbers()
+	if highest, isKnown := owned.marks.unflushed[mutation.Producer]; isKnown {
+		return dedup.Mark{Producer: mutation.Producer, Number: highest}.FindOutcome(mutation)
+	}
+	return owned.marks.findInTable(mutation)
+}
+
+// accessRange calls access with the mutex held.
+func (t *markTracker) accessRange(owned *ownedRange, access func(*rangeMarks)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.distributeNumbers()
-	switch highest, isKnown := owned.marks.unflushed[producer]; {
-	case !isKnown:
-		return owned.marks.mergeFrozen().FindOutcome(producer, number, sentAfter)
-	case highest >= number:
-		return marks.Stored
-	default:
-		return marks.NotStored
-	}
+	access(&owned.marks)
 }
 
 // watchCommits returns nil if portionCount portions are committed, and otherwise a channel that the next commit closes.
@@ -210,31 +211,105 @@ func (s *Sequencer) MergeFrozenMarks() { s.marks.mergeFrozenRanges() }
 func (s *Server) FreezeMarks(last uint64) {
 	s.frozenSequence.Store(last)
 	sequencer := s.dependencies.Sequencer
-	if sequencer.marks.freezeMarks(last, s.dependencies.Scheduler.Now(), len(sequencer.config.GetState().Ranges)) {
+	if sequencer.marks.freezeMarks(last, sequencer.getMemoryLimits()) {
 		s.dependencies.Scheduler.Go(func() { s.announceSequence(last) })
 	}
 }
 
-// EncodeMarks returns the marks for the record that a flush or a replay of base commits.
-func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
-	owned, state := s.findOwnedRange(base), s.config.GetState()
-	if owned == nil {
-		return base.Marks
+// getMemoryLimits returns the limits of the table of a range.
+func (s *Sequencer) getMemoryLimits() dedup.Limits {
+	limits := s.getRootLimits()
+	limits.RequestCount = maxStoredCount
+	return limits
+}
+
+func (s *Sequencer) getRootLimits() dedup.Limits {
+	count := min(max(maxTotalStoredCount/len(s.config.GetState().Ranges), minStoredCount), maxStoredCount)
+	return dedup.Limits{WriterCount: count, RequestCount: count, PresentNumber: s.marks.getPresentNumber()}
+}
+
+// HasNewMarks reports whether a flush or a replay of base must call EncodeMarks. Each request also changes the mark of its gateway's Writer.
+func (s *Sequencer) HasNewMarks(base *cluster.Range) (hasNewMarks bool) {
+	if owned := s.findOwnedRange(base); owned != nil {
+		s.marks.accessRange(owned, func(m *rangeMarks) { hasNewMarks = base.Flushed.Before(m.mergeFrozen().GetBounds().Position) })
 	}
-	s.marks.mutex.Lock()
-	table, expired := owned.marks.mergeFrozen(), owned.marks.expired
-	s.marks.mutex.Unlock()
-	return table.Merge(marks.Table{}, table.CountRetained(expired, len(state.Ranges))).Encode()
+	return hasNewMarks
+}
+
+// EncodeMarks returns the marks for the record and for the root that a flush or a replay of base commits.
+// readRoot returns those of the root of base. From format version 5, the record has only the bounds of the root's marks.
+func (s *Sequencer) EncodeMarks(base *cluster.Range, readRoot func() ([]byte, error)) (record, root []byte, _ error) {
+	owned, state := s.findOwnedRange(base), s.config.GetState()
+	if owned == nil { // The commit skips a range that has moved.
+		return nil, nil, nil
+	}
+	if err := s.addRootMarks(owned, readRoot); err != nil {
+		return nil, nil, err
+	}
+	var table, cached dedup.Table
+	s.marks.accessRange(owned, func(m *rangeMarks) { table, cached = m.mergeFrozen(), m.cache.CopyMarks(owned.Epoch) })
+	limits := s.getRootLimits()
+	if !state.Permits(cluster.FormatVersion5) {
+		limits.WriterCount, limits.RequestCount = min(limits.WriterCount, maxTotalRecordedCount/len(state.Ranges)), maxRecordedRequestCount
+		return table.Merge(cached, limits).Encode(), nil, nil
+	}
+	table = table.Merge(cached, limits)
+	return dedup.Table{Evicted: table.GetBounds()}.Encode(), table.Encode(), nil
+}
+
+// loadRootMarks is addRootMarks for a lookup. Only this owner replaces the root, and it adds the marks before it changes them.
+func (s *Sequencer) loadRootMarks(ctx context.Context, owned *ownedRange) error {
+	getRoot := func() []byte { return s.config.GetState().Ranges[owned.Range].Root }
+	return s.addRootMarks(owned, func() ([]byte, error) {
+		root := getRoot()
+		encoded, err := s.config.ReadRootMarks(ctx, root)
+		if s.config.GetState().Ranges[owned.Range].Epoch != owned.Epoch || (err != nil && !bytes.Equal(root, getRoot())) {
+			return nil, &notOwnerError{ranges: []uint32{owned.Range}} // The marks may have been relocated.
+		}
+		return encoded, err
+	})
+}
+
+// addRootMarks reads the marks of the inherited root, unless the table has them. Those that are absent or damaged count as evicted.
+func (s *Sequencer) addRootMarks(owned *ownedRange, readRoot func() ([]byte, error)) error {
+	var bounds dedup.Bounds
+	if s.marks.accessRange(owned, func(m *rangeMarks) { bounds = m.unreadRoot }); bounds == (dedup.Bounds{}) {
+		return nil
+	}
+	encoded, err := readRoot()
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	table, decodeError := dedup.Decode(encoded)
+	if err = cmp.Or(err, decodeError); err != nil {
+		slog.Error("the outcome of earlier mutations is unknown", "range", owned.Range, "error", err)
+	}
+	if table.IsEmpty() {
+		table.Evicted = bounds
+	}
+	s.marks.addInherited(owned, evictRestoredRequests(table, owned.Epoch), s.getMemoryLimits())
+	s.marks.accessRange(owned, func(m *rangeMarks) { m.unreadRoot = dedup.Bounds{} })
+	return nil
+}
+
+// evictRestoredRequests prepares the marks that an owner of epoch inherits. A flush stores the marks
+// of requests that follow its root too, and a restore can lose those, so they then prove nothing.
+func evictRestoredRequests(table dedup.Table, epoch uint64) dedup.Table {
+	limits := dedup.NoLimits
+	if cluster.GetGeneration(table.GetBounds().Position.Epoch) != cluster.GetGeneration(epoch) {
+		limits.RequestCount = 0
+	}
+	return table.Merge(dedup.Table{}, limits)
 }
 
 // AddReplayedMarks receives marks of the first pending slice of base, before a replay releases their records.
-func (s *Sequencer) AddReplayedMarks(ctx context.Context, base *cluster.Range, replayed marks.Table) error {
+func (s *Sequencer) AddReplayedMarks(ctx context.Context, base *cluster.Range, replayed dedup.Table) error {
 	s.WaitForRevision(ctx, base.Revision)
 	owned := s.findOwnedRange(base)
 	if owned == nil {
 		return &notOwnerError{ranges: []uint32{base.Index}}
 	}
-	s.marks.addInherited(owned, replayed)
+	s.marks.addInherited(owned, replayed, s.getMemoryLimits())
 	return nil
 }
 
@@ -244,8 +319,8 @@ func (s *Sequencer) findOwnedRange(record *cluster.Range) *ownedRange {
 	return s.findRange(cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch})
 }
 
-// loadMarks reads the marks of the pending slices from firstEpoch. The replay has added those of the released records.
-func (s *Sequencer) loadMarks(ctx context.Context, owned *ownedRange, firstEpoch uint64) error {
+// loadSliceMarks reads the marks of the pending slices from firstEpoch. The replay has added those of the released records.
+func (s *Sequencer) loadSliceMarks(ctx context.Context, owned *ownedRange, firstEpoch uint64) error {
 	if !owned.marks.loadMutex.LockUnlessDone(ctx) {
 		return ctx.Err()
 	}
@@ -274,23 +349,27 @@ func (s *Sequencer) readPendingMarks(ctx context.Context, owned *ownedRange, fir
 		if err != nil {
 			return err
 		}
-		s.marks.addInherited(owned, inherited)
+		s.marks.addInherited(owned, inherited, s.getMemoryLimits())
 		owned.marks.isSliceLoaded[epoch] = true
+	}
+	if firstEpoch == 0 {
+		s.marks.accessRange(owned, func(m *rangeMarks) { m.hasAllSlices = true })
 	}
 	return nil
 }
 
 // makeRangeMarks returns the marks of a range that the node has just acquired.
 func (s *Sequencer) makeRangeMarks(record *cluster.Range) rangeMarks {
-	table, err := marks.Decode(record.Marks)
+	acquired := rangeMarks{loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, hasAllSlices: len(record.Pending) == 0}
+	table, err := dedup.Decode(record.Marks)
 	if err != nil {
 		slog.Error("the outcome of earlier mutations is unknown", "range", record.Index, "error", err)
-		table.Evicted, table.Requests.MinStartTime = record.Flushed, math.MaxUint64
+		table.Evicted = dedup.Bounds{Position: record.Flushed, MinRequestNumber: s.marks.getPresentNumber() + uint64(maxNumberLead)}
 	}
-	acquired := rangeMarks{
-		loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table,
-		expiring: cluster.Position{Epoch: record.Epoch}, expiresAt: s.config.Scheduler.Now().Add(markLifetime),
+	if len(table.Marks) == 0 {
+		acquired.unreadRoot = table.Evicted
+	} else {
+		acquired.table = evictRestoredRequests(table, record.Epoch)
 	}
-	acquired.cachedRequests.AddTable(table.Requests)
 	return acquired
 }

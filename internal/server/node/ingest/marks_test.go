@@ -2,42 +2,43 @@ package ingest
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // freezeProducers begins a flush after the mutation with the number last of producerCount producers from firstProducer.
-func freezeProducers(tracker *markTracker, owned *ownedRange, firstProducer, producerCount, last uint64) (causesEviction bool) {
+func freezeProducers(tracker *markTracker, owned *ownedRange, firstProducer, producerCount, last uint64) (hasNewMarks bool) {
 	owned.marks.unflushed, tracker.unflushedRanges = map[uint64]uint64{}, []*ownedRange{owned}
 	for offset := range producerCount {
 		owned.marks.unflushed[firstProducer+offset] = last
 	}
-	return tracker.freezeMarks(last, time.Now(), 1)
+	return tracker.freezeMarks(last, dedup.NoLimits)
 }
 
 func TestFreezeLeavesTheMergeOfManyMarksToTheirReader(t *testing.T) {
 	t.Parallel()
 	const producerCount = 140
-	tracker, owned := new(markTracker), new(ownedRange)
+	tracker, owned := newMarkTracker(nil), new(ownedRange)
 	require.True(t, freezeProducers(tracker, owned, 0, producerCount, 1))
 	require.Empty(t, owned.marks.table.Marks, "marks were sorted while commits waited")
 
 	require.True(t, freezeProducers(tracker, owned, producerCount, 1, 2))
 	for producer := range uint64(producerCount) {
-		require.Equal(t, marks.Stored, tracker.findOutcome(owned, producer, 1, cluster.Position{}))
-		require.Equal(t, marks.NotStored, tracker.findOutcome(owned, producer, 2, cluster.Position{}))
+		require.Equal(t, dedup.Stored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: 1}))
+		require.Equal(t, dedup.NotStored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: 2}))
 	}
-	require.Equal(t, marks.Stored, tracker.findOutcome(owned, producerCount, 2, cluster.Position{}))
+	require.Equal(t, dedup.Stored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producerCount, Number: 2}))
 }
 
 func TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze(t *testing.T) {
 	t.Parallel()
 	const producerCount, flushCount = 140, 3
-	tracker, owned := new(markTracker), new(ownedRange)
+	tracker, owned := newMarkTracker(nil), new(ownedRange)
 	for index := range uint64(flushCount) {
 		tracker.mergeFrozenRanges()
 		require.Nil(t, owned.marks.frozen, "marks would be sorted while commits wait")
@@ -45,15 +46,53 @@ func TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze(t *testing.T) {
 	}
 	for producer := range uint64(flushCount * producerCount) {
 		number := producer/producerCount + 1
-		require.Equal(t, marks.Stored, tracker.findOutcome(owned, producer, number, cluster.Position{}))
-		require.Equal(t, marks.NotStored, tracker.findOutcome(owned, producer, number+1, cluster.Position{}))
+		require.Equal(t, dedup.Stored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: number}))
+		require.Equal(t, dedup.NotStored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: number + 1}))
 	}
 }
 
-func TestFreezeReportsAnEvictionOnlyAboveTheStoredCountOfDistinctProducers(t *testing.T) {
+func TestBusyRangeEvictsOnlyItsOwnEarliestRequests(t *testing.T) {
 	t.Parallel()
-	tracker, owned := new(markTracker), new(ownedRange)
-	require.False(t, freezeProducers(tracker, owned, 0, marks.MaxStoredCount, 1))
-	require.False(t, freezeProducers(tracker, owned, 0, marks.MaxStoredCount, 2))
-	require.True(t, freezeProducers(tracker, owned, marks.MaxStoredCount, 1, 3))
+	const requestCount = 3 * maxRecentCount
+	tracker := newMarkTracker(func() uint64 { return requestCount })
+	busy, idle := &boundLayout{ranges: []*ownedRange{{}}}, &boundLayout{ranges: []*ownedRange{{}}}
+	makeMutation := func(layout *boundLayout, number uint64) pendingMutation {
+		return pendingMutation{layout: layout, request: &pb.RequestMark{Producer: number, Number: number, Index: 1}}
+	}
+	tracker.recordRequest(makeMutation(idle, 0))
+	for number := range uint64(requestCount) {
+		tracker.recordRequest(makeMutation(busy, number))
+	}
+	require.Equal(t, 2*maxRecentCount+1, tracker.cachedCount)
+	require.Equal(t, dedup.Stored, tracker.findRequestOutcome(makeMutation(idle, 0)))
+	require.Equal(t, dedup.Unknown, tracker.findRequestOutcome(makeMutation(busy, maxRecentCount-1)))
+	require.Equal(t, dedup.Stored, tracker.findRequestOutcome(makeMutation(busy, maxRecentCount)))
+	require.Equal(t, dedup.NotStored, tracker.findRequestOutcome(makeMutation(busy, requestCount)))
+}
+
+func TestRestoreMakesStoredRequestsUnknown(t *testing.T) {
+	t.Parallel()
+	writer, request := dedup.Mark{Number: 1, Position: cluster.Position{Epoch: 1}}, dedup.Mark{Number: 5, Index: 1}
+	for epoch, expected := range map[uint64]dedup.Outcome{2: dedup.Stored, cluster.GetFirstEpoch(1): dedup.Unknown} {
+		inherited := evictRestoredRequests(dedup.Table{Marks: []dedup.Mark{writer, request}}, epoch)
+		require.Equal(t, expected, inherited.FindOutcome(request))
+		require.Equal(t, dedup.Stored, inherited.FindOutcome(writer))
+	}
+}
+
+func TestKnownIssueEvictedRequestsFromFastClocksFailLaterOnes(t *testing.T) {
+	t.Parallel()
+	const presentNumber, fastNumber = 1000, 2000
+	var stored dedup.Table
+	for producer := range uint64(minStoredCount + 1) {
+		stored.Marks = append(stored.Marks, dedup.Mark{Producer: producer, Number: fastNumber, Index: 1})
+	}
+	tracker, next := newMarkTracker(nil), new(ownedRange)
+	tracker.addInherited(next, stored, dedup.Limits{RequestCount: minStoredCount, PresentNumber: fastNumber})
+	request := &pb.RequestMark{Producer: minStoredCount + 1, Number: presentNumber, Index: 1}
+	var err error
+	if tracker.findRequestOutcome(pendingMutation{layout: &boundLayout{ranges: []*ownedRange{next}}, request: request}) == dedup.Unknown {
+		err = errUnknownOutcome
+	}
+	expectedfailure.RequireFailure(t, err, "cannot tell")
 }

@@ -46,7 +46,7 @@ func (s *Sequencer) ApplyChanges(changed []*cluster.Range, revision int64) {
 		}
 	}
 	if s.version != previousVersion || len(s.ranges) != previousCount {
-		s.marks.countCachedRequests(s.ranges)
+		s.marks.countCachedMarks(s.ranges)
 	}
 	s.revision = revision
 	s.rangesChanged.Notify()

@@ -48,11 +48,11 @@ func (s *session) recordRefusal(cause error) *pb.WriteResponse {
 	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
 		response.RefusedRanges = notOwner.ranges
 	}
-	if refused, ok := errors.AsType[*attemptError](cause); ok {
+	if refused, ok := errors.AsType[*staleStampError](cause); ok {
 		response.AttemptRefusal = refused.refusal
 	}
-	if unknown, ok := errors.AsType[*unknownOutcomeError](cause); ok {
-		response.FailedNumber = unknown.number
+	if failed, ok := errors.AsType[*failedMutationError](cause); ok {
+		response.FailedNumber, response.IsUnstored = failed.number, failed.isUnstored
 	}
 	_, response.FailsAuditedMutations = errors.AsType[*auditError](cause)
 	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()

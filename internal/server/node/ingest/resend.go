@@ -1,13 +1,14 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -20,67 +21,130 @@ const (
 	maxConcurrentMarkReads = 16
 )
 
-// unknownOutcomeError refuses a resent or repeated mutation whose mark may have been evicted.
-type unknownOutcomeError struct{ number uint64 }
+var errUnknownOutcome = series.Errorf(series.CodeUnavailable, "the range cannot tell whether the write is stored: "+
+	"it has had too many producers or requests since the first attempt, or another request of the same producer with the same or a higher number")
 
-func (e *unknownOutcomeError) Error() string { return e.Unwrap().Error() }
-
-func (e *unknownOutcomeError) Unwrap() error {
-	return series.Errorf(series.CodeUnavailable,
-		"the acknowledgement of mutation %d was lost, and its range has had too many producers or requests since to tell whether it is stored", e.number)
+// failedMutationError makes the producer fail the mutations with a number, and continue with the later ones.
+type failedMutationError struct {
+	error
+	number     uint64
+	isUnstored bool
 }
 
-func (p pendingMutation) isUnresolved() bool { return p.resend != nil }
+func (e *failedMutationError) Unwrap() error { return e.error }
 
-func (p pendingMutation) mayBeStored() bool { return p.outcome != marks.NotStored }
+// needsLookup is true for each mutation of a request, because even its first attempt can arrive after another.
+func (p pendingMutation) needsLookup() bool {
+	return !p.isResolved && (p.resend != nil || p.request != nil)
+}
 
-// resolveResends sets the outcome of the pending mutations that were sent before. Each earlier
+// isOmitted reports whether p must not enter the journal.
+func (p pendingMutation) isOmitted() bool { return p.outcome != dedup.NotStored || p.refusal != nil }
+
+// resolveOutcomes looks up the pending mutations that may have been sent before. Each earlier
 // transmission of one had all of its columns and was atomic, so the range of its first column decides.
-func (s *session) resolveResends(ctx context.Context, mayBlock bool) error {
-	if !slices.ContainsFunc(s.pending, pendingMutation.isUnresolved) {
+func (s *session) resolveOutcomes(ctx context.Context, mayBlock bool) error {
+	if !slices.ContainsFunc(s.pending, pendingMutation.needsLookup) {
 		return nil
 	}
-	if !mayBlock {
-		return transport.ErrWouldBlock
-	}
-	if err := s.loadMarks(ctx, func(pending pendingMutation) (uint64, bool) { return pending.resend.GetEpoch(), pending.isUnresolved() }); err != nil {
+	if err := s.waitForClock(ctx, mayBlock); err != nil {
 		return err
 	}
-	if err := s.sequencer.waitForCommits(ctx, s.source); err != nil {
-		return err
-	}
-	for index := range s.pending {
-		if pending := &s.pending[index]; pending.isUnresolved() {
-			sentAfter := cluster.Position{Epoch: pending.resend.Epoch, Sequence: pending.resend.CommittedSequence}
-			pending.outcome = s.sequencer.marks.findOutcome(pending.layout.ranges[0], s.source.producer, pending.number, sentAfter)
-			pending.resend = nil
+	tracker := s.sequencer.marks
+	if firstEpochs := tracker.listUnreadSlices(s.pending); len(firstEpochs) > 0 {
+		if !mayBlock {
+			return transport.ErrWouldBlock
 		}
+		err := s.loadMarks(ctx, slices.Collect(maps.Keys(firstEpochs)), func(ctx context.Context, owned *ownedRange) error {
+			return s.sequencer.loadSliceMarks(ctx, owned, firstEpochs[owned])
+		})
+		if err == nil && slices.ContainsFunc(s.pending, func(pending pendingMutation) bool { return pending.resend != nil }) {
+			err = s.sequencer.waitForCommits(ctx, s.source) // The marks of a Writer follow its commits.
+		}
+		if err != nil {
+			return err
+		}
+		s.receivedAt = s.scheduler.Now() // The wait says nothing about the load of this node.
 	}
-	s.receivedAt = s.scheduler.Now() // The wait says nothing about the load of this node.
-	return nil
+	for {
+		unreadRoots := tracker.setOutcomes(s.pending, s.source.producer)
+		if len(unreadRoots) == 0 {
+			s.checkNewRequests()
+			return nil
+		}
+		if !mayBlock {
+			return transport.ErrWouldBlock
+		}
+		if err := s.loadMarks(ctx, unreadRoots, s.sequencer.loadRootMarks); err != nil {
+			return err
+		}
+		s.receivedAt = s.scheduler.Now()
+	}
 }
 
-// loadMarks reads the inherited marks that the pending mutations need.
-func (s *session) loadMarks(ctx context.Context, getFirstEpoch func(pendingMutation) (epoch uint64, needsMarks bool)) error {
-	var ranges []*ownedRange
-	firstEpochs := map[*ownedRange]uint64{}
-	for _, pending := range s.pending {
-		firstEpoch, needsMarks := getFirstEpoch(pending)
-		if !needsMarks {
+// listUnreadSlices returns the first epoch whose slice the lookups need, by range. It has the ranges of all resent mutations.
+func (t *markTracker) listUnreadSlices(mutations []pendingMutation) (firstEpochs map[*ownedRange]uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, pending := range mutations {
+		if !pending.needsLookup() {
 			continue
 		}
 		owned := pending.layout.ranges[0]
-		if _, isListed := firstEpochs[owned]; !isListed {
-			ranges, firstEpochs[owned] = append(ranges, owned), owned.Epoch
+		needsAllSlices := pending.request != nil && pending.firstAttempt == nil && !owned.marks.hasAllSlices
+		if pending.resend == nil && !needsAllSlices {
+			continue
 		}
-		firstEpochs[owned] = min(firstEpochs[owned], firstEpoch)
+		firstEpoch := pending.resend.GetEpoch()
+		if needsAllSlices {
+			firstEpoch = 0
+		}
+		if firstEpochs == nil {
+			firstEpochs = map[*ownedRange]uint64{}
+		}
+		if listed, isListed := firstEpochs[owned]; !isListed || firstEpoch < listed {
+			firstEpochs[owned] = firstEpoch
+		}
 	}
+	return firstEpochs
+}
+
+// setOutcomes resolves the mutations of producer, except those that need the marks of a root. It returns their ranges.
+func (t *markTracker) setOutcomes(mutations []pendingMutation, producer uint64) (unreadRoots []*ownedRange) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range mutations {
+		pending := &mutations[index]
+		if !pending.needsLookup() {
+			continue
+		}
+		owned := pending.layout.ranges[0]
+		if resend := pending.resend; resend != nil {
+			sentAfter := cluster.Position{Epoch: resend.Epoch, Sequence: resend.CommittedSequence}
+			pending.outcome = t.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: pending.number, Position: sentAfter})
+		}
+		if pending.request != nil && (pending.resend == nil || pending.outcome != dedup.Stored) {
+			pending.outcome = t.findRequestOutcome(*pending)
+		}
+		if pending.isResolved = pending.outcome != dedup.Unknown || owned.marks.unreadRoot == (dedup.Bounds{}); !pending.isResolved {
+			unreadRoots = append(unreadRoots, owned)
+		}
+	}
+	return unreadRoots
+}
+
+// loadMarks calls load for each of ranges, and refuses those for which it fails.
+func (s *session) loadMarks(ctx context.Context, ranges []*ownedRange, load func(context.Context, *ownedRange) error) error {
+	slices.SortFunc(ranges, func(a, b *ownedRange) int {
+		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(a.Epoch, b.Epoch))
+	})
+	ranges = slices.Compact(ranges)
 	ctx, cancel := s.scheduler.WithTimeout(ctx, markReadTimeout)
 	defer cancel()
 	isLoaded := make([]bool, len(ranges))
 	// The body returns no error, so that one refusal names all ranges that fail.
 	_ = s.scheduler.ForEach(ctx, len(ranges), maxConcurrentMarkReads, func(ctx context.Context, index int) error {
-		isLoaded[index] = s.sequencer.loadMarks(ctx, ranges[index], firstEpochs[ranges[index]]) == nil
+		isLoaded[index] = load(ctx, ranges[index]) == nil
 		return nil
 	})
 	var failed []cluster.RangeEpoch
@@ -96,15 +160,20 @@ func (s *session) loadMarks(ctx context.Context, getFirstEpoch func(pendingMutat
 }
 
 // skipDuplicates acknowledges the first pending mutations, which are stored already, without journaling them.
-func (s *session) skipDuplicates(ctx context.Context) error {
-	count := slices.IndexFunc(s.pending, func(pending pendingMutation) bool { return pending.outcome != marks.Stored })
+func (s *session) skipDuplicates(ctx context.Context, mayBlock bool) error {
+	count := slices.IndexFunc(s.pending, func(pending pendingMutation) bool { return pending.outcome != dedup.Stored })
 	if count == 0 {
-		return &unknownOutcomeError{s.pending[0].number}
+		first := s.pending[0]
+		return &failedMutationError{cmp.Or[error](first.refusal, errUnknownOutcome), first.number, first.refusal != nil}
 	}
 	if count < 0 {
 		count = len(s.pending)
 	}
-	// An acknowledgement covers all earlier mutations of the session.
+	if !mayBlock {
+		return transport.ErrWouldBlock
+	}
+	// The originals may be uncommitted, and an acknowledgement covers all earlier mutations of the session.
+	s.sequencer.followAllPortions(s.source)
 	if err := s.sequencer.waitForCommits(ctx, s.source); err != nil {
 		return err
 	}
@@ -112,9 +181,16 @@ func (s *session) skipDuplicates(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.pending = s.pending[count:]
+	s.pending, s.receivedAt = s.pending[count:], s.scheduler.Now()
 	s.counter.sendAcknowledgement(acceptedCount, s.activityMeter.intervalMs.Load())
 	return nil
+}
+
+// followAllPortions makes the next call of waitForCommits for from wait for those of other producers too.
+func (s *Sequencer) followAllPortions(from *source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	from.portionCount = s.portionCount
 }
 
 func (s *Sequencer) acceptDuplicates(from *source, counter *mutationCounter, count int) (acceptedCount uint64, _ error) {
@@ -140,7 +216,7 @@ func (s *Sequencer) waitForCommits(ctx context.Context, from *source) error {
 }
 
 // announceSequence tells all producers that their next mutations follow sequence.
-// The outcome of those then does not depend on the marks that its flush evicts.
+// The outcome of those then does not depend on the marks of its root, which the next owner would have to read.
 func (s *Server) announceSequence(sequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -17,7 +18,7 @@ import (
 var (
 	errSuperseded      = series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
 	errWindowFull      = series.Errorf(series.CodeUnavailable, "the node's journal group has not committed its earlier writes")
-	errClockNotReady   = series.Errorf(series.CodeUnavailable, "the node has not yet read the clocks of its journal group, which a deletion needs")
+	errClockNotReady   = series.Errorf(series.CodeUnavailable, "the node has not yet read the clocks of its journal group")
 	errBuffersReserved = series.Errorf(series.CodeUnavailable, "the node's free buffer space is reserved for its earlier writes")
 )
 
@@ -32,13 +33,17 @@ type SequencerConfig struct {
 	JournalClosed <-chan struct{}
 	Buffers       *writebuffer.Set
 	Slices        MarkReader
+	// ReadRootMarks is tree.Store.ReadMarks.
+	ReadRootMarks func(ctx context.Context, root []byte) ([]byte, error)
 	// UsesWholeQuota means that flushes start above admission.RefusalWatermark, so no write may wait for one there.
 	UsesWholeQuota bool
 	// GetState returns the latest state, which can be ahead of ApplyChanges.
 	GetState func() *cluster.State
 	// GetLatestTime, unless nil, returns a Unix time in nanoseconds that is not in the past even if the node's clock is slow.
 	GetLatestTime func() int64
-	// ClockReady, unless nil, is closed when GetLatestTime is valid. Deletions wait for it.
+	// GetMedianTime returns that of the journal group, in Unix nanoseconds. No outcome depends on it.
+	GetMedianTime func() int64
+	// ClockReady, unless nil, is closed when both times are valid. Deletions and HTTP requests wait for it.
 	ClockReady <-chan struct{}
 }
 
@@ -47,7 +52,7 @@ type SequencerConfig struct {
 type Sequencer struct {
 	config SequencerConfig
 	window *admission.Window
-	marks  markTracker
+	marks  *markTracker
 	// maxQueueTime is the highest argument of recordQueueTime.
 	maxQueueTime atomic.Int64
 
@@ -64,7 +69,6 @@ type Sequencer struct {
 	pointCount    int64
 	recentRate    rateMeter
 	volumes       volumeTable
-	attempts      attemptTable
 	portionCount  uint64 // Of all that were appended.
 	// tagChecks has the streams whose tags each source is checking, until that check is outdated.
 	tagChecks map[*source]map[series.StreamID]bool
@@ -84,7 +88,8 @@ type source struct {
 
 // NewSequencer returns a sequencer without ranges.
 func NewSequencer(config SequencerConfig) *Sequencer {
-	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1, attempts: attemptTable{}}
+	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1}
+	s.marks = newMarkTracker(func() uint64 { return uint64(max(config.GetMedianTime(), 0)) })
 	s.tagChecks = map[*source]map[series.StreamID]bool{}
 	s.recentRate.addSample(config.Scheduler.Now(), 0)
 	s.window = config.Admission.NewWindow(admission.WindowConfig{
@@ -136,9 +141,12 @@ func (s *Sequencer) appendPortion(
 		if pending.isChecked && s.tagChecks[from] == nil {
 			return nil, errTagCheckOutdated
 		}
-		if err := s.admitAttempt(pending); err != nil {
+		if err := s.checkStamp(pending); err != nil {
 			return nil, err
 		}
+	}
+	if next.hasRequests && !s.marks.areRequestsNew(next.mutations) {
+		return nil, errOutcomeOutdated
 	}
 	reservedBytes := s.volumes.getReservedBytes(from.volume)
 	progressed, err = s.checkBufferSpace(next, from, reservedBytes)
@@ -158,6 +166,9 @@ func (s *Sequencer) appendPortion(
 	from.portionCount = s.portionCount
 	for _, pending := range next.mutations {
 		s.outdateTagChecks(from, pending)
+	}
+	if next.hasRequests {
+		s.marks.recordAppend(next.mutations)
 	}
 	entries, journaled := s.makeEntries(next.mutations)
 	s.config.Buffers.Reserve(journaled)

@@ -3,7 +3,7 @@
 //
 //  1. layout.go binds its new layouts to the owned ranges.
 //  2. session.go validates its mutations, and authorization.go has them audited.
-//     resend.go and repetition.go omit those that their range already has, according to marks.go. tags.go checks updates of tags.
+//     resend.go omits those that their range already has, according to marks.go and requests.go. tags.go checks updates of tags.
 //  3. admission.go divides them into portions, and waits until each has space. An admission.Window
 //     shares the journal among the producers, and reserve.go keeps space for light producers.
 //  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.

@@ -8,9 +8,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/journal/record"
-	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -79,17 +78,19 @@ type pendingMutation struct {
 	pointCount int
 	sizeBytes  int64
 	decoded    record.DecodedSize
-	attempt    *pb.WriteAttempt // It may be nil.
 	number     uint64
-	// resend is nil once outcome says whether an earlier transmission is stored.
-	resend    *pb.Resend
-	outcome   marks.Outcome
+	// resend and request may be nil. Once isResolved is set, outcome says whether an earlier transmission or attempt is stored.
+	resend     *pb.Resend
+	request    *pb.RequestMark
+	isResolved bool
+	outcome    dedup.Outcome
+	// firstAttempt is nil except from a gateway of release 0.4.0.
+	firstAttempt *pb.WriteAttempt
+	// refusal, unless nil, is why a request that is not stored must not enter the journal.
+	refusal   error
 	isChecked bool // See admitTagUpdates.
 	// onlyAddsTags is a condition of the check, so the journaled mutation omits it.
 	onlyAddsTags bool
-	// isRepeated is false once outcome says whether an earlier attempt has stored the mutation.
-	isRepeated bool
-	request    *pb.RequestMark // It may be nil.
 }
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
@@ -153,15 +154,15 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 	if err == nil || !s.canResume {
 		return err
 	}
-	_, isAttemptRefused := errors.AsType[*attemptError](err)
-	_, isUnknown := errors.AsType[*unknownOutcomeError](err)
+	_, isAttemptRefused := errors.AsType[*staleStampError](err)
+	_, isFailed := errors.AsType[*failedMutationError](err)
 	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
 		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.
 	} else if _, isUnaudited := errors.AsType[*auditError](err); isUnaudited {
 		if !s.numbersMutations {
 			s.scheduler.Sleep(ctx, admissionTimeout) // The producer resends the refused mutation at once.
 		}
-	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused && !isUnknown {
+	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused && !isFailed {
 		return err
 	}
 	s.sendResumableRefusal(err)
@@ -287,10 +288,10 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 	if number == 0 && resend != nil {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a resent mutation has no number")
 	}
-	if request != nil && (number == 0 || len(layout.ids) != 1 || request.Index == 0 || request.StartTime > requestmarks.MaxStartTime) {
+	if request != nil && (number == 0 || len(layout.ids) != 1 || request.Index == 0 || request.Index > dedup.MaxIndex || request.Number > dedup.MaxRequestNumber) {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
-			"a mutation with a request mark has number=%d index=%d start_time=%d and %d columns, expected a number, an index, an int64 and one column",
-			number, request.Index, request.StartTime, len(layout.ids))
+			"a mutation with a request mark has number=%d index=%d request_number=%d and %d columns, expected a number, a positive int32, an int64 and one column",
+			number, request.Index, request.Number, len(layout.ids))
 	}
 	if onlyAddsTags && received.Kind != pb.Mutation_KIND_UPDATE_TAGS {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a mutation of kind %v has only_adds_tags", received.Kind)

@@ -20,7 +20,7 @@ var errTagCheckOutdated = series.Errorf(series.CodeNotOwner, "another producer h
 type DescribeFunc func(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error)
 
 func (p pendingMutation) needsTagCheck() bool {
-	return p.mutation.Kind == pb.Mutation_KIND_UPDATE_TAGS && !p.isChecked && !p.mayBeStored()
+	return p.mutation.Kind == pb.Mutation_KIND_UPDATE_TAGS && !p.isChecked && !p.isOmitted()
 }
 
 // admitTagUpdates journals some of the first pending mutations, which update tags, if their streams exist and stay

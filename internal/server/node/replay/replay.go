@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -52,7 +52,7 @@ type Config struct {
 	// StepBytes is about the most that a step reads before it flushes. The default is 32 MiB.
 	StepBytes int64
 	// AddMarks receives the marks of the blocks that a step is about to commit, if they have any. An error prevents that commit.
-	AddMarks func(ctx context.Context, base *cluster.Range, replayed marks.Table) error
+	AddMarks func(ctx context.Context, base *cluster.Range, replayed dedup.Table) error
 	// OnRead, if not nil, receives all blocks of the first pending slice of base that a step is about to commit.
 	OnRead func(base *cluster.Range, blocks []Block)
 }
@@ -222,13 +222,13 @@ func (r *Replayer) readRange(
 	ctx context.Context, state *cluster.State, record *cluster.Range, read *rangeRead, maxBytes int64,
 ) (writebuffer.Update, error) {
 	var cost time.Duration
-	var replayedMarks marks.Table
+	var replayedMarks dedup.Table
 	last, err := r.config.Slices.Read(ctx, state, record.Index, maxBytes, func(response *pb.ReadSliceResponse) bool {
 		sizeBytes := response.SizeVT()
 		r.replayedBytes.Add(int64(sizeBytes))
 		cost += admission.MessageCost + time.Duration(sizeBytes)*admission.EncodedByteCost
 		position := cluster.Position{Epoch: record.Flushed.Epoch, Sequence: response.Span.GetLast()}
-		replayedMarks = marks.AppendEncoded(replayedMarks, response.Marks, position)
+		replayedMarks.AddSummaries(response.Marks, position)
 		return read.addResponse(response)
 	})
 	// A wait during the read would look like a slow replica.

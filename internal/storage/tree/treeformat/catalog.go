@@ -29,6 +29,8 @@ type RangeRoot struct {
 	UndoLog      UndoLogRoot
 	// Deferred locates a list of DeferredBlob.
 	Deferred Pointer
+	// Marks locates an encoded dedup.Table. It needs format version 5.
+	Marks Pointer
 }
 
 // The flags of a root say which fields follow.
@@ -43,6 +45,7 @@ const (
 	// flagHasMetadataCopy is Pointer.HasSecondCopy of the metadata list, and has no field.
 	flagHasMetadataCopy = 64
 	flagHasStamp        = 128
+	flagHasMarks        = 256
 )
 
 // LocateMetadataCopy returns the zero value if the metadata list has one copy.
@@ -89,6 +92,10 @@ func (r *RangeRoot) Encode() []byte {
 		flags |= flagHasStamp
 		buffer = binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, r.VersionStamp.EpochSum), uint64(r.VersionStamp.Time))
 	}
+	if r.Marks.IsStored() {
+		flags |= flagHasMarks
+		buffer = blobio.AppendPointer(buffer, &r.Marks, &r.Catalog)
+	}
 	return wire.AppendChecksum(slices.Insert(buffer, flagsOffset, binary.AppendUvarint(nil, flags)...), 0)
 }
 
@@ -99,7 +106,7 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	decoder := wire.NewCheckedDecoder(data, FormatVersion)
 	root := RangeRoot{RangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), Epoch: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
 	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred | flagHasUndoCopies |
-		flagHasCatalogCopy | flagHasMetadataCopy | flagHasStamp)
+		flagHasCatalogCopy | flagHasMetadataCopy | flagHasStamp | flagHasMarks)
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
@@ -121,6 +128,9 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	if flags&flagHasStamp != 0 {
 		root.VersionStamp = stamp.Stamp{EpochSum: decoder.ReadUvarint(), Time: int64(decoder.ReadUint64())}
+	}
+	if flags&flagHasMarks != 0 {
+		root.Marks = blobio.ReadPointer(decoder, &root.Catalog)
 	}
 	if err := decoder.Finish(); err != nil {
 		return RangeRoot{}, series.Errorf(series.CodeDataLoss, "parse range root of %d bytes: %v", len(data), err)

@@ -78,6 +78,7 @@ func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error
 			targets[series.StreamID{}].countBlob(&root.Catalog, nil)
 			targets[series.StreamID{}].countBlob(&root.CatalogCopy, nil)
 			targets[series.StreamID{}].countBlob(&root.Metadata, nil)
+			targets[series.StreamID{}].countBlob(&root.Marks, nil)
 			if streams, found := treeload.GetCached[treeformat.Catalog](&t.store.Storage, &root.Catalog); found {
 				t.visitCatalog(streams, targets)
 			} else if root.Catalog.IsStored() {

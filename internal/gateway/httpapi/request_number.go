@@ -1,0 +1,99 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/journal/dedup"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// attemptHeader has the form of a URL query. docs/http-api.md describes its parameters. Release 0.4.0 refuses
+	// the parameter producer, whereas it would ignore another header, and store the request without a guarantee.
+	attemptHeader = "Phasordb-Attempt"
+	// timeHeader has the gateway's Unix time in nanoseconds, from which a client derives the numbers of its requests.
+	timeHeader = "Phasordb-Time"
+	// Once a range has evicted the mark of a request, it refuses lower numbers. maxNumberLead keeps those in the past.
+	maxNumberLead = 5 * time.Second
+	// A first attempt that is further behind is refused, while its client can still take a new number.
+	maxFirstNumberLag = 10 * time.Second
+	// minRequestNumber is in 2001. A counter would work only until the first eviction.
+	minRequestNumber = 1e18
+)
+
+// timedResponse sets timeHeader when the reply is sent.
+type timedResponse struct{ http.ResponseWriter }
+
+func (r timedResponse) WriteHeader(status int) {
+	r.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
+	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r timedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// deduplicate makes the mutations of handler take effect only once in all attempts of a request that has attemptHeader.
+func deduplicate(handler handlerFunc) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		header := request.Header.Get(attemptHeader)
+		if header == "" {
+			return handler(response, request)
+		}
+		response = timedResponse{response}
+		parameters, err := url.ParseQuery(header)
+		switch {
+		case err != nil:
+			err = describeHeaderError(err)
+		case parameters.Has("producer"):
+			err = serveNumberedRequest(handler, response, request, parameters)
+		default:
+			err = serveReleasedAttempt(handler, response, request, parameters)
+		}
+		if err != nil { // The caller writes that reply.
+			response.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
+		}
+		return err
+	}
+}
+
+func serveNumberedRequest(handler handlerFunc, response http.ResponseWriter, request *http.Request, parameters url.Values) error {
+	producer, producerError := parseUnsigned(parameters, "producer", 64)
+	number, numberError := parseUnsigned(parameters, "number", 63)
+	if err := errors.Join(export.CheckParameters(parameters, []string{"producer", "number", "first"}), producerError, numberError); err != nil {
+		return describeHeaderError(err)
+	}
+	if number < minRequestNumber && parameters.Get("first") != "1" {
+		return series.Errorf(series.CodeInvalid, "the header %s has number=%d, expected a Unix time in nanoseconds", attemptHeader, number)
+	}
+	if lead := measureLead(number); lead > maxNumberLead || (lead < -maxFirstNumberLag && parameters.Get("first") == "1") {
+		discardBody(response, request)
+		return series.Errorf(series.CodeUnavailable,
+			"the number of the request differs from the header %s by %v, expected at most %v ahead and %v behind", timeHeader, lead, maxNumberLead, maxFirstNumberLag)
+	}
+	return handler(response, request.WithContext(dedup.WithRequest(request.Context(), dedup.Request{Producer: producer, Number: number})))
+}
+
+func measureLead(number uint64) time.Duration { return time.Until(time.Unix(0, int64(number))) }
+
+func parseUnsigned(parameters url.Values, name string, bitCount int) (uint64, error) {
+	value, err := strconv.ParseUint(parameters.Get(name), 10, bitCount)
+	if err != nil {
+		return 0, series.Errorf(series.CodeInvalid, "%s=%.64q, expected an unsigned integer of %d bits", name, parameters.Get(name), bitCount)
+	}
+	return value, nil
+}
+
+func describeHeaderError(cause error) error {
+	return series.Errorf(series.CodeInvalid, "parse the header %s: %v", attemptHeader, cause)
+}
+
+// discardBody precedes an early reply, because many clients read no reply until they have sent the body.
+func discardBody(response http.ResponseWriter, request *http.Request) {
+	_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(receiveTimeout))
+	_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes+1)
+}
