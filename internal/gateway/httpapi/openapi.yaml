@@ -655,10 +655,10 @@ components:
       name: Phasordb-Attempt
       in: header
       schema: {type: string}
-      example: request=7&number=2&retry=1&start_time=1790000000000000000&stamp=&ranges=
+      example: producer=8127391&number=1790000000000000000
       description: >-
-        Makes the cluster refuse the earlier attempts of a repeated request, and apply it only once. A reply
-        with the status 412 has the same header, with parameters for the next attempt.
+        Makes the request take effect only once in all of its attempts. `producer` is a random number for each
+        sequence of requests, and `number` is the Unix time in nanoseconds of the request's first attempt.
     stream:
       name: stream
       in: query
