@@ -42,12 +42,12 @@ func (c *Client) selectRun(query *pb.QueryRequest) (*pb.QueryRequest, error) {
 }
 
 // interpretRuns completes a received page of the stream id.
-func (c *Client) interpretRuns(id series.StreamID, page *pb.Page) {
+func (c *Client) interpretRuns(query *pb.QueryRequest, id series.StreamID, page *pb.Page) {
 	if page.HasConflicts && c.observeConflict != nil {
 		c.observeConflict(id)
 	}
 	// A node of release 0.4.0 ignores the run. It serves only at format version 4, where all points are ordinary.
-	if c.run != nil && !c.run.IsZero() && !page.IsRunSelected {
+	if query.GetRaw() != nil && c.run != nil && !c.run.IsZero() && !page.IsRunSelected {
 		page.Chunks, page.Remainder = nil, nil
 	}
 }
@@ -118,10 +118,14 @@ func (c *Client) PreferRun(ctx context.Context, ids []series.StreamID, interval 
 	return pointCount, writer.Flush(ctx)
 }
 
-// maxPreferenceBytes bounds the unacknowledged writes of PreferRun.
-const maxPreferenceBytes = 8 << 20
+const (
+	// maxPreferenceBytes bounds the unacknowledged writes of PreferRun.
+	maxPreferenceBytes = 8 << 20
+	// PreferRun also copies the points between conflicts that are at most maxPreferenceGap apart, which saves a query for each.
+	maxPreferenceGap = uint64(time.Minute)
+)
 
-// findConflictsOfRun returns the union of the conflicts that run is part of, and the lowest run of any conflict.
+// findConflictsOfRun returns intervals that cover the conflicts that run is part of, and the lowest run of any conflict.
 func (c *Client) findConflictsOfRun(ctx context.Context, ids []series.StreamID, interval series.Interval, run series.RunID,
 ) (intervals []series.Interval, lowest series.RunID, _ error) {
 	for part, err := range c.ScanConflicts(ctx, ids, interval) {
@@ -136,7 +140,7 @@ func (c *Client) findConflictsOfRun(ctx context.Context, ids []series.StreamID, 
 				intervals = append(intervals, conflict.Interval)
 			}
 		}
-		intervals = intervalset.Merge(intervals)
+		intervals = intervalset.MergeNearby(intervals, maxPreferenceGap)
 	}
 	return intervals, lowest, nil
 }

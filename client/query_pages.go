@@ -84,7 +84,7 @@ func (c *Client) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest
 		}
 		for position, page := range response.Pages {
 			current := cursors[indexes[position]]
-			c.interpretRuns(current.id, page)
+			c.interpretRuns(query, current.id, page)
 			current.pages, current.remainder, current.isStarted = append(current.pages, page), page.Remainder, true
 			current.bufferedBytes += page.SizeVT()
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
-	"math/rand/v2"
 	"time"
 )
 
@@ -15,12 +14,8 @@ import (
 // It consists of a signed creation time in Unix nanoseconds and a random number, both big-endian.
 type RunID [16]byte
 
-// NewRunID returns a new nonzero RunID. IDs are ordered by creationTime.
-func NewRunID(creationTime time.Time) RunID {
-	return MakeRunID(creationTime.UnixNano(), rand.Uint64())
-}
-
-// MakeRunID returns the RunID of its two parts. A creationTime below 1 counts as 1, so the result is nonzero.
+// MakeRunID returns the RunID of a time in Unix nanoseconds and a random nonce. A creationTime
+// below 1 counts as 1, so the result is nonzero.
 func MakeRunID(creationTime int64, nonce uint64) (id RunID) {
 	binary.BigEndian.PutUint64(id[:8], uint64(max(creationTime, 1)))
 	binary.BigEndian.PutUint64(id[8:], nonce)

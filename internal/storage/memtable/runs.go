@@ -29,7 +29,6 @@ type runTail struct {
 func (b *Buffer) AppendRun(run series.RunID, times []int64, values []float64) {
 	if !b.hasRunTails {
 		b.sealTail()
-		b.tail = nil
 	}
 	for len(times) > 0 {
 		log := b.openRunTail(run)
@@ -53,12 +52,12 @@ func (b *Buffer) openRunTail(run series.RunID) *Buffer {
 			return &sealed.runTails[index].log
 		}
 	}
-	log := Buffer{jitter: b.jitter, tailLimit: ChunkPoints}
+	log := Buffer{jitter: b.jitter, tailLimit: ChunkPoints, tail: b.tail} // The first run borrows the memory of the empty tail.
 	if len(sealed.chunks) == 0 {
 		log.tailLimit = b.getFirstTailLimit()
 	}
 	sealed.runTails, b.hasRunTails = append(sealed.runTails, runTail{run, log}), true
-	b.sealedBytes += runTailBytes
+	b.sealedBytes, b.tail = b.sealedBytes+runTailBytes+cap(log.tail), nil
 	return &sealed.runTails[len(sealed.runTails)-1].log
 }
 
@@ -67,6 +66,7 @@ func (b *Buffer) sealRunTails() {
 	for index := range b.sealed.runTails {
 		b.sealedBytes -= runTailBytes + cap(b.sealed.runTails[index].log.tail)
 	}
+	b.tail = b.sealed.runTails[0].log.tail[:0]
 	b.sealed.runTails, b.sealed.runTailPoints, b.hasRunTails = nil, 0, false
 }
 
@@ -98,7 +98,14 @@ func (w *workspace) mergeRunTails(tails []runTail) multirun.Points {
 func appendRunTailChunks(chunks []Chunk, tails []runTail) []Chunk {
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
-	return appendChunks(chunks, space.mergeRunTails(tails))
+	if len(tails) > 1 {
+		return appendChunks(chunks, space.mergeRunTails(tails))
+	}
+	extended := appendChunks(chunks, multirun.NewOrdinary(space.decodeTail(tails[0].log.tail, int(tails[0].log.tailCount))))
+	for index := len(chunks); index < len(extended); index++ {
+		extended[index].Block = multirun.AssignRun(extended[index].Block, int(extended[index].Count), tails[0].run)
+	}
+	return extended
 }
 
 func decodeRunTails(tails []runTail) (points multirun.Points) {

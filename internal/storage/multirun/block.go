@@ -39,8 +39,17 @@ func (p Points) AppendBlock(buffer []byte, preferred series.Points) []byte {
 	if !slices.ContainsFunc(p.Runs, func(run series.RunID) bool { return !run.IsZero() }) {
 		return codec.Append(buffer, p.Times, p.Values)
 	}
-	buffer = appendNestedBlock(append(buffer, runsHeader), preferred)
-	columns := p.listColumns(preferred)
+	return appendColumns(appendNestedBlock(append(buffer, runsHeader), preferred), p.listColumns(preferred))
+}
+
+// AssignRun returns the block in which run has the pointCount points of a codec block. It is a fast path of AppendBlock.
+func AssignRun(codecBlock []byte, pointCount int, run series.RunID) []byte {
+	const maxAddedBytes = 32
+	buffer := wire.AppendBytes(append(make([]byte, 0, len(codecBlock)+maxAddedBytes), runsHeader), codecBlock)
+	return appendColumns(buffer, []*runColumn{{run: run, spans: []indexSpan{{0, pointCount}}}})
+}
+
+func appendColumns(buffer []byte, columns []*runColumn) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(columns)))
 	for _, column := range columns {
 		buffer = binary.AppendUvarint(append(buffer, column.run[:]...), uint64(len(column.spans)))

@@ -1,6 +1,9 @@
 package query_test
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -45,7 +49,7 @@ func TestRuns(t *testing.T) {
 			f.state.Deltas[id] = append(f.state.Deltas[id], buffer.Take())
 			prepare(t, f)
 
-			conflicts, err := f.client.Conflicts(ctx, ids, series.AllTime)
+			conflicts, err := f.client.WithRun(first).Conflicts(ctx, ids, series.AllTime)
 			require.NoError(t, err)
 			require.Equal(t, expected, conflicts[0])
 			for _, run := range []series.RunID{first, second, third, {}} {
@@ -87,4 +91,32 @@ func checkConflictReports(t *testing.T, c *client.Client, id series.StreamID, in
 	check("Nearest", err)
 	_, err = c.Excursions(ctx, ids, interval, series.Threshold{Value: 5})
 	check("Excursions", err)
+}
+
+// A node of release 0.4.0 does not know the fields that select a run or ask for conflicts.
+func TestRunQueriesOnAnEarlierNode(t *testing.T) {
+	ctx, f, written := t.Context(), newFixture(t), makeRunPoints(0, 10, 1)
+	id := f.write(series.Named("a"), written)
+	f.setIntercept(func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(request.Body) // After an error, the query fails.
+		var message pb.QueryRequest
+		if err := message.UnmarshalVT(body); err != nil {
+			t.Error(err)
+		} else if raw := message.GetRaw(); raw != nil {
+			raw.Run = nil
+		} else {
+			message.GetDescribe().Subject = 0
+		}
+		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(pb.Marshal(&message))), -1
+		next.ServeHTTP(response, request)
+	})
+	points, err := f.client.WithRun(series.MakeRunID(1, 0)).Raw(ctx, id, series.AllTime)
+	require.NoError(t, err)
+	require.Empty(t, points.Times)
+	points, err = f.client.WithRun(series.RunID{}).Raw(ctx, id, series.AllTime)
+	require.NoError(t, err)
+	require.Equal(t, written, points)
+	conflicts, err := f.client.Conflicts(ctx, []series.StreamID{id}, series.AllTime)
+	require.NoError(t, err)
+	require.Empty(t, conflicts[0])
 }

@@ -24,6 +24,7 @@ const (
 // Searcher finds excursions with the status words of a stream, which any node can own. *client.Client implements it.
 type Searcher interface {
 	ScanExcursions(context.Context, []series.StreamID, series.Interval, series.Threshold) iter.Seq2[series.Part[[]series.Excursion], error]
+	HasConflicts(context.Context, []series.StreamID, series.Interval) ([]bool, error)
 }
 
 // SearcherOpener returns the Searcher of a snapshot, or that of the live streams for the ID 0.
@@ -64,6 +65,11 @@ func (r searchRunner) searchTarget(ctx context.Context, searcher Searcher, id se
 		return err
 	}
 	defer r.targets.Release(1)
+	hasConflicts, err := searcher.HasConflicts(ctx, []series.StreamID{id}, builder.interval)
+	if err != nil {
+		return err
+	}
+	builder.page.HasConflicts = hasConflicts[0]
 	for part, err := range searcher.ScanExcursions(ctx, []series.StreamID{id}, builder.interval, threshold) {
 		if err != nil {
 			return err
