@@ -1,0 +1,83 @@
+# The store keeps conflicting values
+
+## Problem
+
+A stream had one value for each time, and the last write won. A collector therefore had to guess, from a racy read, whether a frame would replace another. Six known losses and seven
+wrong answers came from that guess. The alternative needs the store to keep every value that a collector writes. This entry covers the store; docs/internals/runs.md describes the result.
+
+The options below that have no numbers were rejected by reasoning, and not built.
+
+## One rule, without a flag
+
+The state of a time is a set of (run, value). A buffered chunk can hold an ordinary write and later run writes of one time, so it seemed to need a flag for "replaces the older set".
+It does not: a set contains the run 0 exactly if an ordinary write has occurred, and everything else in it followed that write. So `Merge(older, newer)` is `newer` if that has
+the run 0, and otherwise the union. That is associative and idempotent, which flush boundaries and repeated replays need. An undo became the same call, with the deleted points as `older`.
+
+| Representation in memory | Outcome |
+| --- | --- |
+| A tree for each run | Rejected. A pair of collectors doubles the storage, and every summary would need a merge |
+| Spans with a constant set of runs | Rejected. Compact, but clipping, deleting and merging each need their own splitting of spans |
+| A flat list sorted by (time, run), whose run column is absent for ordinary points | Chosen. 32 bytes for a version, but slicing and binary search work as before, and the existing merge of deep overlaps moved over almost unchanged |
+
+## Buffers
+
+A pair of collectors alternates its mutations, often frame by frame.
+
+| Option | Outcome |
+| --- | --- |
+| Compress the tail when the run changes | Rejected. A chunk, which counts as 640 bytes, for each frame |
+| A tail and chunks for each run | Rejected. Twice the memory for a pair, and still a chunk for each frame of a stopped clock |
+| A tail for each run, compressed together | Chosen. 2.8 buffered bytes for each point of a pair, against 7.7 for two ordinary writers 1 s apart |
+
+The buffer charges 16 bytes for each point of a chunk that overlaps the previous one, to cover a deep merge. A pair overlaps all the time, but only two deep. A chunk with runs is
+therefore charged only if it overlaps the one before the previous.
+
+The first version passed a single run through the general encoder: 24 ns for each point against 10 without runs. Wrapping the ordinary block instead did not help by itself (24 against 11),
+which was a wrong guess. The profile showed that the tail was allocated again for each chunk. With both changes it took 18 ns against 17, on a more loaded machine.
+
+A pair still decodes and encodes everything at the flush, because the second collector's last frames fall into the previous chunk: 53 to 89 ns for each point, against 30 for two ordinary writers.
+Cutting chunks at aligned times would avoid that. Stored bytes rise by 1.6% for one run and 2.6% for two, of which most are the 16 bytes of each run ID in each leaf.
+
+## Reporting conflicts
+
+A count in each summary lets the cursor note conflicts in what it yields, so a reply says so without a second traversal. A separate check would decode the unflushed points of a pair twice.
+The count is a prefix that no earlier summary can start with, so other summaries keep their bytes.
+
+The new requests are fields of the kinds `Raw` and `Describe`. A node of 0.4.0 would refuse a new kind during a rolling upgrade. It ignores a field, and "no conflicts" is then the right answer.
+
+## Preferring a run
+
+| Option | Outcome |
+| --- | --- |
+| Write the run's values as an ordinary write | Rejected. It replaces the other versions |
+| A mutation that reorders the runs in an interval | Rejected. Atomic, but a third kind of item in deltas, slices, undo records and subscriptions |
+| Copy the run to a new one that ranks first | Chosen. No server code. It is not atomic, and each preference adds a run to the listing |
+
+## Subscriptions
+
+Forwarding every run write would give a subscriber the value that arrived last. Reading each point back costs a snapshot and a read barrier for each commit. Reading only the points at or before
+the stream's last time does that for every frame of the second collector. A session therefore keeps about a second of (run, times) for each stream, in an immutable list that
+the streams of a device share. In a test with two collectors 30 frames apart, 1,000 frames need one read, and each point is delivered once.
+
+## Limits that remain
+
+- All versions of one time share a leaf. The server cannot refuse a version without reading, and must not drop one, so only the producers bound their number. A test stores 24,576.
+- After a repair has dropped a deferred write, an undo in a later flush treats a later run write as having replaced the lost point. It can thus restore an older value at that time, which the
+  live stream also had after the repair. Omitting those times instead would lose intact frames, which is the common case.
+
+## Tests
+
+The tree's property tests have six more seeds with runs, which also cover copies, changes and undos. The simulation has an operation with three runs, a subscriber and an undo. These mutants each fail:
+
+| Mutant | Caught by |
+| --- | --- |
+| A session forwards losing points | `TestSubscriberHasThePreferredValues` |
+| A session trusts its list for times that it has forgotten | The same |
+| A session never reads | `TestSeeds` of the simulation |
+| An undo skips times that have a point | `TestUndoGivesTheContentWithoutTheUndoneDeletions` |
+| A query ignores the runs of a leaf that another write overlaps | `TestQueriesMatchAMapUnderRandomOperations` |
+
+## Lines
+
+The store only gains code here: about 1,450 lines without tests, of which 1,230 are in new files. The estimate was 1,000. Subscriptions take 270 of them, and the Go client 150.
+The deletions that this permits are in the collector.
