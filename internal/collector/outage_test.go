@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -216,18 +217,24 @@ func TestBlockedDeviceDelaysNoOther(t *testing.T) {
 			simulateDevices(t, func(t *testing.T, p *pipeDevices) {
 				disk, destination := memfs.New(), newFakeDestination()
 				destination.setFaults(prefixes[0], prefixes[1])
-				addDevice := func(options *Options) { options.Devices = slices.Insert(options.Devices, 0, newPipeDevice("new")) }
-				for start := 0; start < 1000; start += 500 {
+				addDevice := func(options *Options) {
+					options.Devices = slices.Insert(options.Devices, 0, newPipeDevice("new"))
+					for index := range 9 {
+						options.Devices = append(options.Devices, newPipeDevice(fmt.Sprint("other", index)))
+					}
+					options.MaxSpoolBytes, options.MaxMemoryBytes = 200<<10, 100<<10 // The frames of all devices take 1 MB.
+				}
+				for start := 0; start < 5000; start += 2500 {
 					h := p.start(disk, destination, addDevice)
-					p.sendFrames(start, start+500, 0)
-					require.Len(t, destination.getPoints(testStream), start+500)
+					p.sendFrames(start, start+2500, 0)
+					require.Equal(t, start+2500, len(destination.getPoints(testStream)))
 					require.Zero(t, len(destination.getPoints("new/PMU/VA.magnitude")))
 					if start == 0 {
 						require.NoError(t, h.stop())
 					}
 				}
 				destination.setFaults("", "")
-				destination.requireFrames(t, "new/PMU/VA.magnitude", 0, 1000, 1)
+				destination.requireFrames(t, "new/PMU/VA.magnitude", 0, 5000, 1)
 			})
 		})
 	}

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/collector"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -44,8 +45,8 @@ const (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// collector is a device file and a spool, which successive processes use.
-type collector struct {
+// collectorHost is a device file and a spool, which successive processes use.
+type collectorHost struct {
 	t                                   *testing.T
 	arguments                           []string
 	spoolDirectory, metricsURL, logPath string
@@ -57,7 +58,7 @@ type collector struct {
 	restartCount int
 }
 
-func newCollector(t *testing.T, index int, devices []*device, connectionFlags []string) *collector {
+func newCollectorHost(t *testing.T, index int, devices []*device, connectionFlags []string) *collectorHost {
 	directory, metricsAddress := t.TempDir(), testport.ReserveAddress(t)
 	var content []byte
 	for _, d := range devices {
@@ -66,14 +67,14 @@ func newCollector(t *testing.T, index int, devices []*device, connectionFlags []
 	}
 	path := filepath.Join(directory, "devices.toml")
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	return &collector{
+	return &collectorHost{
 		t: t, arguments: append([]string{"collect", path, "--metrics-listen", metricsAddress, "--silence-timeout", "10m"}, connectionFlags...),
 		spoolDirectory: path + ".spool", metricsURL: "http://" + metricsAddress, logPath: filepath.Join(directory, "log"),
 		devices: devices, index: index, spooled: map[*device][]frame{},
 	}
 }
 
-func (c *collector) start() error {
+func (c *collectorHost) start() error {
 	log, err := os.OpenFile(c.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
@@ -87,7 +88,7 @@ func (c *collector) start() error {
 	return c.process.Start()
 }
 
-func (c *collector) waitUntil(description string, condition func() bool) error {
+func (c *collectorHost) waitUntil(description string, condition func() bool) error {
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			log, _ := os.ReadFile(c.logPath)
@@ -98,7 +99,7 @@ func (c *collector) waitUntil(description string, condition func() bool) error {
 }
 
 // confirmFrames adds the frames so far to spooled. It uses only what the collector documents: its metrics, and the time in its marker.
-func (c *collector) confirmFrames() (err error) {
+func (c *collectorHost) confirmFrames() (err error) {
 	for _, d := range c.devices {
 		err = errors.Join(err, c.waitUntil("it is connected", func() (isSent bool) {
 			var preceding []frame
@@ -124,7 +125,7 @@ func (c *collector) confirmFrames() (err error) {
 	return err
 }
 
-func (c *collector) stop(signal syscall.Signal) error {
+func (c *collectorHost) stop(signal syscall.Signal) error {
 	err := errors.Join(c.process.Process.Signal(signal), c.process.Wait())
 	if signal == syscall.SIGKILL && c.process.ProcessState.ExitCode() == -1 {
 		return nil
@@ -133,7 +134,7 @@ func (c *collector) stop(signal syscall.Signal) error {
 }
 
 // runWithRestarts leaves a process running when ctx ends.
-func (c *collector) runWithRestarts(ctx context.Context, random *rand.Rand) error {
+func (c *collectorHost) runWithRestarts(ctx context.Context, random *rand.Rand) error {
 	for {
 		if err := c.start(); err != nil {
 			return err
@@ -214,19 +215,17 @@ func readVersions(t *testing.T, connection *client.Client, d *device) (isStored 
 func TestEverySpooledFrameReadsBack(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, Secure: true})
 	credentials := cluster.Credentials()
-	token, err := cluster.RunCommand(t.Context(), "token", "create", "collector", "--scope", "write", "--tokens-file", credentials.TokensFile)
-	require.NoError(t, err)
-	flags := []string{"--url", cluster.URL(), "--tls-ca", filepath.Join(credentials.Identity.Directory, security.AuthorityFileName), "--token", strings.TrimSpace(token)}
+	flags := []string{"--url", cluster.URL(), "--tls-ca", filepath.Join(credentials.Identity.Directory, security.AuthorityFileName), "--token", createWriteToken(t, cluster)}
 	var devices []*device
 	for index := range deviceCount {
 		devices = append(devices, &device{name: fmt.Sprint("site", index)})
 	}
-	var collectors []*collector
+	var collectors []*collectorHost
 	ctx, stopFaults := context.WithCancel(t.Context())
 	defer stopFaults()
 	var faults errgroup.Group
 	for index := range collectorCount {
-		collectors = append(collectors, newCollector(t, index, devices, flags))
+		collectors = append(collectors, newCollectorHost(t, index, devices, flags))
 	}
 	for index, c := range collectors {
 		faults.Go(func() error { return c.runWithRestarts(ctx, rand.New(rand.NewPCG(*seed, uint64(100+index)))) })
@@ -284,4 +283,28 @@ func TestImportKeepsEveryRepetitionOfACapture(t *testing.T) {
 	isStored, preferredCount := readVersions(t, cluster.ConnectClient(t.Context()), d)
 	require.Len(t, isStored, len(d.frames))
 	require.Equal(t, deviceRate, preferredCount)
+}
+
+func TestWriteTokenReadsOnlyDeclaredTags(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, Secure: true})
+	options := client.Options{TLS: cluster.Credentials().Identity.NewAnonymousConfig(), Token: createWriteToken(t, cluster)}
+	time.Sleep(2 * security.ReloadInterval)
+	store := &collector.Cluster{Dial: func(ctx context.Context) (*client.Client, error) { return client.Connect(ctx, cluster.URL(), options) }}
+	require.NoError(t, store.Connect(t.Context()))
+	defer store.Close()
+	for _, name := range []string{"site/PMU/status", "north::site/PMU/status"} {
+		stream := series.Named(name)
+		for _, idCode := range []string{"11", "12"} {
+			stream.Tags = map[string]string{"id_code": idCode, "latitude": "37.87"}
+			actual, err := store.ClaimStreams(t.Context(), []series.Stream{stream})
+			require.NoError(t, err)
+			require.Equal(t, []*series.Stream{{ID: stream.ID, Tags: map[string]string{"id_code": "11"}}}, actual)
+		}
+	}
+}
+
+func createWriteToken(t *testing.T, cluster *clustertest.Cluster) string {
+	token, err := cluster.RunCommand(t.Context(), "token", "create", "collector", "--scope", "write", "--tokens-file", cluster.Credentials().TokensFile)
+	require.NoError(t, err)
+	return strings.TrimSpace(token)
 }

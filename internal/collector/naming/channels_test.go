@@ -1,6 +1,7 @@
 package naming
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // buildScaledPhasors returns a configuration of float phasors called VA.
@@ -57,17 +59,21 @@ func TestChannelsOfDifferentKindsKeepACommonName(t *testing.T) {
 	}
 }
 
+// isPlain reports whether a phasor with scale gets the streams without a suffix.
+func isPlain(t *testing.T, catalog *fakeCatalog, directory vfs.FS, scale float64) bool {
+	return catalog.collect(t, directory, buildScaledPhasors(scale), "magnitude")[0] == testStream
+}
+
+// collectAndCorrect returns streams whose tag scale an operator has changed from 2 to 600.
+func collectAndCorrect(t *testing.T, deletedKeys ...string) *fakeCatalog {
+	catalog := newFakeCatalog()
+	require.True(t, isPlain(t, catalog, newDirectory(t, nil), 2))
+	catalog.deleteTags(deletedKeys...)
+	catalog.streams[testStream].Tags["scale"] = "600"
+	return catalog
+}
+
 func TestCorrectedTags(t *testing.T) {
-	isPlain := func(t *testing.T, catalog *fakeCatalog, directory vfs.FS, scale float64) bool {
-		return catalog.collect(t, directory, buildScaledPhasors(scale), "magnitude")[0] == testStream
-	}
-	collectAndCorrect := func(t *testing.T, deletedKeys ...string) *fakeCatalog {
-		catalog := newFakeCatalog()
-		require.True(t, isPlain(t, catalog, newDirectory(t, nil), 2))
-		catalog.deleteTags(deletedKeys...)
-		catalog.streams[testStream].Tags["scale"] = "600"
-		return catalog
-	}
 	t.Run("MoveNoChannel", func(t *testing.T) {
 		catalog := collectAndCorrect(t)
 		require.True(t, isPlain(t, catalog, newDirectory(t, nil), 2))
@@ -83,10 +89,15 @@ func TestCorrectedTags(t *testing.T) {
 		require.True(t, isPlain(t, catalog, directory, 3), "the tag overrides the collector's record")
 		require.False(t, isPlain(t, catalog, directory, 2))
 	})
-	// The stream and the configuration are also those of a device whose scale has changed from 600 to 2.
-	t.Run("WithoutAnyRecordTheChannelIsSeparated", func(t *testing.T) {
-		require.False(t, isPlain(t, collectAndCorrect(t, definitionTag), newDirectory(t, nil), 2))
-	})
+}
+
+// The stream and the configuration are also those of a device whose scale has changed from 600 to 2.
+func TestKnownIssueCorrectedTagsWithoutAnyRecord(t *testing.T) {
+	var err error
+	if !isPlain(t, collectAndCorrect(t, definitionTag), newDirectory(t, nil), 2) {
+		err = errors.New("the channel has left its streams")
+	}
+	expectedfailure.RequireFailure(t, err, "has left its streams")
 }
 
 func TestImportWithTheOtherConfigurationTypeKeepsIntegerAnalogs(t *testing.T) {

@@ -23,6 +23,9 @@ const (
 	RetryDelay = time.Second
 	// maxOpenWait is the time that the sender leaves to the opening of new schemas. Otherwise it would read a whole backlog twice.
 	maxOpenWait = 100 * time.Millisecond
+	// shrinkDelay is the time after which a segment keeps only its postponed batches.
+	// Otherwise one blocked device would fill the spool with the frames of all.
+	shrinkDelay = 3 * RetryDelay
 	// maxIdleDuration bounds the open schemas of a device that changes its configuration without end, as with a location from a GPS receiver.
 	maxIdleDuration = time.Minute
 )
@@ -87,6 +90,8 @@ type delivery struct {
 	writes              []pendingWrite
 	// postponed has the targets all of whose batches must be written again.
 	postponed []*target
+	// acknowledgedAt is the time of the last acknowledgement, or zero if the segment has no acknowledged batch.
+	acknowledgedAt time.Time
 	// The file cannot be read before retryAt.
 	retryAt time.Time
 }
@@ -233,24 +238,44 @@ func (s *Sender) enableTarget(enabled *target, write WriteFunc) {
 
 // advanceStarted collects the acknowledgements, repeats the postponed writes that are possible, and releases the complete segments.
 func (s *Sender) advanceStarted(ctx context.Context) {
+	now := time.Now()
 	s.started = slices.DeleteFunc(s.started, func(d *delivery) bool {
 		for ; len(d.writes) > 0 && task.TryReceive(d.writes[0].ack.Done()); d.writes = d.writes[1:] {
 			if err := d.writes[0].ack.Err(); err != nil {
 				s.failWrite(ctx, d, d.writes[0].target, err)
 			} else {
 				s.acknowledgedPoints.Add(int64(d.writes[0].pointCount))
+				d.acknowledgedAt = now
 			}
 			d.writes[0] = pendingWrite{}
 		}
-		if slices.ContainsFunc(d.postponed, (*target).isWritable) && !time.Now().Before(d.retryAt) && ctx.Err() == nil {
+		isReadable := !now.Before(d.retryAt) && ctx.Err() == nil
+		if isReadable && slices.ContainsFunc(d.postponed, (*target).isWritable) {
 			s.resendPostponed(ctx, d)
 		}
-		isComplete := d.isLoaded && len(d.writes) == 0 && len(d.postponed) == 0
-		if isComplete {
+		switch {
+		case !d.isLoaded || len(d.writes) > 0:
+		case len(d.postponed) == 0:
 			s.spool.Release(d.segment)
+			return true
+		case isReadable && !d.acknowledgedAt.IsZero() && now.Sub(d.acknowledgedAt) >= shrinkDelay:
+			s.shrinkSegment(d)
 		}
-		return isComplete
+		return false
 	})
+}
+
+func (s *Sender) shrinkSegment(d *delivery) {
+	content, isLoaded := s.loadSegment(d, 0)
+	if !isLoaded {
+		return
+	}
+	isPostponed := map[source.Schema]bool{}
+	for _, postponed := range d.postponed {
+		isPostponed[postponed.schema] = true
+	}
+	remaining := slices.DeleteFunc(slices.Clone(content.Batches), func(batch source.Batch) bool { return !isPostponed[batch.Schema] })
+	d.segment, d.acknowledgedAt = s.spool.Shrink(d.segment, remaining), time.Time{}
 }
 
 func (s *Sender) resendPostponed(ctx context.Context, d *delivery) {

@@ -67,6 +67,8 @@ type Segment struct {
 	writtenCount                    int
 	writtenBytes                    int64
 	isClosed, isReleased, isCorrupt bool
+	// replaced, unless nil, is released when this segment is synced or released.
+	replaced *Segment
 	// isBusy is set while WriteFiles or SyncFiles uses the file.
 	isBusy bool
 
@@ -313,6 +315,29 @@ func (s *Spool) readRecords(segment *Segment, fileName string) (records [][]sour
 func (s *Spool) Release(segment *Segment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.releaseSegment(segment)
+}
+
+// Shrink returns a closed segment that replaces segment. It has only the batches remaining, because the others are acknowledged.
+func (s *Spool) Shrink(segment *Segment, remaining []source.Batch) *Segment {
+	// Without a creation time, it is synced at once.
+	added := &Segment{records: []record{{slices.Clone(remaining), time.Now()}}, isClosed: true, replaced: segment}
+	for index, batch := range remaining {
+		added.records[0].batches[index].Frames = slices.Clone(batch.Frames) // It can alias a whole file.
+		added.memoryBytes += int64(len(batch.Frames) + batchOverheadBytes)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added.fileName = formatFileName(s.takeNumber(), openSuffix)
+	s.inMemory, s.usage.MemoryBytes = slices.Insert(s.inMemory, 0, added), s.usage.MemoryBytes+added.memoryBytes
+	return added
+}
+
+// releaseSegment accepts nil. It requires the mutex.
+func (s *Spool) releaseSegment(segment *Segment) {
+	if segment == nil {
+		return
+	}
 	if segment.records != nil {
 		s.evictSegment(segment)
 	} else {
@@ -321,8 +346,10 @@ func (s *Spool) Release(segment *Segment) {
 	segment.isReleased, s.released = true, append(s.released, segment)
 }
 
-// evictSegment requires the mutex.
+// evictSegment follows the sync or the release of segment. It requires the mutex.
 func (s *Spool) evictSegment(segment *Segment) {
 	s.inMemory = slices.DeleteFunc(s.inMemory, func(other *Segment) bool { return other == segment })
 	segment.records, s.usage.MemoryBytes = nil, s.usage.MemoryBytes-segment.memoryBytes
+	s.releaseSegment(segment.replaced)
+	segment.replaced = nil
 }

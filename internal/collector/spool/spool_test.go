@@ -79,10 +79,16 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 		// delivered also has the frames that a fault was permitted to lose.
 		delivered, appendedCount, writtenCount := map[int64]bool{}, int64(0), int64(0)
 		var segments []*Segment
+		mayBeDamaged := map[string]bool{}
 		deliverSegment := func(index int) {
 			content, err := s.Load(segments[index], 0)
 			times, loadError := loadTimes(t, s, segments[index])
-			if err == nil && loadError == nil && content.IsClosed {
+			if err == nil && loadError == nil && content.IsClosed && len(times) > 0 && random.IntN(3) == 0 {
+				for frameTime := range content.Batches[0].AllFrames() {
+					delivered[frameTime] = true
+				}
+				segments[index] = s.Shrink(segments[index], content.Batches[1:])
+			} else if err == nil && loadError == nil && content.IsClosed {
 				for _, frameTime := range times {
 					delivered[frameTime] = true
 				}
@@ -115,6 +121,9 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 			case choice == 48:
 				restart(disk.Clone(), writtenCount)
 			case choice == 49 && s.Close(now) == nil:
+				for _, released := range s.released { // Their removal has failed, and they need not be synced.
+					mayBeDamaged[released.fileName+corruptSuffix] = true
+				}
 				disk.Crash(random)
 				restart(disk, appendedCount)
 			case choice == 49:
@@ -128,8 +137,8 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 		}
 		require.Len(t, delivered, int(appendedCount), "seed=%d", seed)
 		require.NoError(t, s.Close(now))
-		require.Zero(t, s.GetUsage(), "seed=%d", seed)
-		require.Empty(t, listFiles(t, s), "seed=%d", seed)
+		require.Zero(t, s.GetUsage().MemoryBytes+s.GetUsage().SyncedBytes+s.fileBytes, "seed=%d", seed)
+		require.Empty(t, slices.DeleteFunc(listFiles(t, s), func(name string) bool { return mayBeDamaged[name] }), "seed=%d", seed)
 	}
 }
 

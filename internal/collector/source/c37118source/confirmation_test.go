@@ -1,6 +1,7 @@
 package c37118source
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // collectSessions runs a TCP device on a simulated clock. In script, | is a new connection, and 0 and 1 are frames with that change bit.
@@ -71,7 +73,6 @@ func TestConfigurationBeforeTheFirstFrameIsConfirmed(t *testing.T) {
 		{"one answer, and a break that can hide the bit", "|A00.!M|A0.0!|A0.?", "AAAAA"},
 		{"one answer, and a change before the first frame", "|A0.0b0", "--B"},
 		{"one answer, and a change before the reconnection", "|A00|B0.", "--B"},
-		{"one answer, and a change that the bit announces", "|A1.1|B0...|B0.", "--BB"},
 		{"late second answer after an edge", "|A1A1|A0.0B0", "AABBB"},
 		{"late second answer at a start with the bit", "|A1.1B1", "--B"},
 		{"permanent bit and a change after the start", "|A1.1.1b1", "---B"},
@@ -114,4 +115,13 @@ func TestDeviceThatClosesItsConnectionAtARequestGetsASessionWithoutOne(t *testin
 func TestUnansweredConfirmationOfAChangeBitEndsTheSession(t *testing.T) {
 	actual, _ := collectSessions(t, "|A1?1.!1|A1.1..?|B0.0..!|B0.0..?")
 	require.Equal(t, "AAAAABBBB", actual)
+}
+
+// The same bytes come from a device that changed before its first frame, and then set the bit for a short time.
+func TestKnownIssueChangeBeforeTheConfirmation(t *testing.T) {
+	var err error
+	if actual, _ := collectSessions(t, "|A1.1|B0...|B0."); actual != "AABB" {
+		err = fmt.Errorf("the frames are decoded as %s", actual)
+	}
+	expectedfailure.RequireFailure(t, err, "the frames are decoded as --BB")
 }
