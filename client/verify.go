@@ -29,11 +29,21 @@ type VerifyOptions struct {
 	SkipLeaves bool
 	// Ranges, if not empty, lists the only ranges to check. The object store is then not listed.
 	Ranges []uint32
-	// DropDamage permanently deletes the damaged data that the result reports for the live ranges. A
-	// damaged catalog holds all flushed points of its range.
+	// DropDamage removes the damaged data that the result reports for the live ranges. It first saves the
+	// intact points below a damaged catalog or tree node, and passes their location to OnSalvage.
 	DropDamage bool
 	// OnRange, if not nil, is called after the check of each range and before its repair, never concurrently.
 	OnRange func(*Verification)
+	// OnSalvage, if not nil, is called after a repair that has saved points, never concurrently with itself or OnRange.
+	OnSalvage func(Salvage)
+}
+
+// Salvage locates the points that a repair has removed from a range although they were intact.
+type Salvage struct {
+	Range uint32
+	// Prefix starts the names of Parquet files in the object store.
+	Prefix     string
+	PointCount uint64
 }
 
 // Verification describes tree storage, which does not hold unflushed writes.
@@ -95,6 +105,13 @@ func (c *Client) verifyRanges(ctx context.Context, options VerifyOptions, result
 			options.OnRange(result)
 		}
 	}
+	reportSalvage := func(saved Salvage) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if saved.Prefix != "" && options.OnSalvage != nil {
+			options.OnSalvage(saved)
+		}
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(len(c.Owners()), 1))
 	for position := 0; position < cmp.Or(len(options.Ranges), c.RangeCount()) && groupContext.Err() == nil; position++ {
@@ -108,7 +125,7 @@ func (c *Client) verifyRanges(ctx context.Context, options VerifyOptions, result
 				reportRange(request.Range, response)
 			}
 			if err == nil && options.DropDamage && response.DamageCount > 0 {
-				err = c.dropDamage(groupContext, request, response.DamageDigest)
+				err = c.dropDamage(groupContext, request, response.DamageDigest, reportSalvage)
 			}
 			if err != nil {
 				return series.AsError(err).WithPrefix("verify range %d", request.Range)
@@ -126,17 +143,19 @@ func (c *Client) verifyRanges(ctx context.Context, options VerifyOptions, result
 }
 
 // dropDamage repeats until the range is undamaged, because a change of owner discards an attempt.
-func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest, damageDigest uint64) error {
+func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest, damageDigest uint64, reportSalvage func(Salvage)) error {
 	var failure error
 	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || task.System.Sleep(ctx, verifyRetryDelay)); attempt++ {
 		owner := transport.NewClient(c.dialer, c.routes.getTable().addressOf(request.Range), pbconnect.NewStorageServiceClient)
-		if _, failure = owner.DropDamage(ctx, &pb.DropDamageRequest{Range: request.Range, DamageDigest: damageDigest}); failure != nil {
+		var dropped *pb.DropDamageResponse
+		if dropped, failure = callDropDamage(ctx, owner, request.Range, damageDigest); failure != nil {
 			if refusal := transport.FromRPCError(failure); series.HasCode(refusal, series.CodeDataLoss) || series.HasCode(refusal, series.CodeInvalid) {
 				break
 			}
 			c.routes.suspect()
 			continue
 		}
+		reportSalvage(Salvage{Range: request.Range, Prefix: dropped.SalvagePrefix, PointCount: dropped.SalvagedPointCount})
 		response, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.VerifyRange, request)
 		if err != nil || response.DamageCount == 0 {
 			return err
@@ -144,6 +163,18 @@ func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest,
 		failure = fmt.Errorf("%d parts are still damaged", response.DamageCount)
 	}
 	return series.AsError(transport.FromRPCError(cmp.Or(ctx.Err(), failure))).WithPrefix("drop the damaged data")
+}
+
+// callDropDamage refuses an owner of release 0.4.0, which would give up intact leaves.
+func callDropDamage(ctx context.Context, owner pbconnect.StorageServiceClient, rangeIndex uint32, damageDigest uint64) (*pb.DropDamageResponse, error) {
+	probe, err := owner.VerifyRange(ctx, &pb.VerifyRangeRequest{Range: rangeIndex, SkipLeaves: true})
+	if err != nil {
+		return nil, err
+	}
+	if !probe.RepairSavesLeaves {
+		return nil, series.Errorf(series.CodeUnavailable, "the owner of range %d runs release 0.4.0, whose repair gives up intact points; upgrade it first", rangeIndex)
+	}
+	return owner.DropDamage(ctx, &pb.DropDamageRequest{Range: rangeIndex, DamageDigest: damageDigest})
 }
 
 func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) {

@@ -17,7 +17,7 @@ type verifyCommand struct {
 	connectionFlags
 	Quick       bool     `help:"Check only catalogs and inner nodes, about 3% of the bytes. This does not detect damaged leaves."`
 	Range       []uint32 `placeholder:"INDEX" help:"Check only this range. Repeatable."`
-	DropDamaged bool     `help:"Permanently delete the damaged data of the selected ranges, so that they can flush again."`
+	DropDamaged bool     `help:"Remove the damaged data of the selected ranges, so that they can flush again. Intact points below it are first saved under salvage/ in the object store."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
@@ -36,6 +36,11 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			printedCount = len(partial.Damages)
 		}
 		result, err := connection.Verify(ctx, client.VerifyOptions{SkipLeaves: c.Quick, Ranges: c.Range, DropDamage: c.DropDamaged,
+			OnSalvage: func(saved client.Salvage) {
+				_ = progress.Clear()
+				fmt.Printf("saved %d points of range %d as Parquet files under %s in the object store; they can include overwritten "+
+					"and deleted points, so inspect them before 'phasordb import'\n", saved.PointCount, saved.Range, saved.Prefix)
+			},
 			OnRange: func(partial *client.Verification) {
 				printNewDamages(partial)
 				_ = progress.Set64(int64(partial.ReachableBytes))

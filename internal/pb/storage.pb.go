@@ -292,15 +292,16 @@ func (x *VerifyRangeRequest) GetSnapshotRanges() []uint32 {
 }
 
 type VerifyRangeResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	StreamCount    uint64                 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
-	PointCount     uint64                 `protobuf:"varint,2,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
-	ReachableBytes uint64                 `protobuf:"varint,3,opt,name=reachable_bytes,json=reachableBytes,proto3" json:"reachable_bytes,omitempty"`
-	DamageCount    uint64                 `protobuf:"varint,4,opt,name=damage_count,json=damageCount,proto3" json:"damage_count,omitempty"`
-	Damages        []*Damage              `protobuf:"bytes,5,rep,name=damages,proto3" json:"damages,omitempty"` // An earlier release sends only the first 100.
-	DamageDigest   uint64                 `protobuf:"fixed64,6,opt,name=damage_digest,json=damageDigest,proto3" json:"damage_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	StreamCount       uint64                 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	PointCount        uint64                 `protobuf:"varint,2,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
+	ReachableBytes    uint64                 `protobuf:"varint,3,opt,name=reachable_bytes,json=reachableBytes,proto3" json:"reachable_bytes,omitempty"`
+	DamageCount       uint64                 `protobuf:"varint,4,opt,name=damage_count,json=damageCount,proto3" json:"damage_count,omitempty"`
+	Damages           []*Damage              `protobuf:"bytes,5,rep,name=damages,proto3" json:"damages,omitempty"` // An earlier release sends only the first 100.
+	DamageDigest      uint64                 `protobuf:"fixed64,6,opt,name=damage_digest,json=damageDigest,proto3" json:"damage_digest,omitempty"`
+	RepairSavesLeaves bool                   `protobuf:"varint,7,opt,name=repair_saves_leaves,json=repairSavesLeaves,proto3" json:"repair_saves_leaves,omitempty"` // DropDamage of release 0.4.0 gives up the intact leaves below the damage.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VerifyRangeResponse) Reset() {
@@ -373,6 +374,13 @@ func (x *VerifyRangeResponse) GetDamageDigest() uint64 {
 		return x.DamageDigest
 	}
 	return 0
+}
+
+func (x *VerifyRangeResponse) GetRepairSavesLeaves() bool {
+	if x != nil {
+		return x.RepairSavesLeaves
+	}
+	return false
 }
 
 // Stored data that is missing, corrupt or inconsistent.
@@ -505,9 +513,11 @@ func (x *DropDamageRequest) GetDamageDigest() uint64 {
 }
 
 type DropDamageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	SalvagePrefix      string                 `protobuf:"bytes,1,opt,name=salvage_prefix,json=salvagePrefix,proto3" json:"salvage_prefix,omitempty"` // That of the objects with the points of the intact leaves below the damage, if there are any.
+	SalvagedPointCount uint64                 `protobuf:"varint,2,opt,name=salvaged_point_count,json=salvagedPointCount,proto3" json:"salvaged_point_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DropDamageResponse) Reset() {
@@ -538,6 +548,20 @@ func (x *DropDamageResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DropDamageResponse.ProtoReflect.Descriptor instead.
 func (*DropDamageResponse) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DropDamageResponse) GetSalvagePrefix() string {
+	if x != nil {
+		return x.SalvagePrefix
+	}
+	return ""
+}
+
+func (x *DropDamageResponse) GetSalvagedPointCount() uint64 {
+	if x != nil {
+		return x.SalvagedPointCount
+	}
+	return 0
 }
 
 type MeasureStoreRequest struct {
@@ -866,7 +890,7 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"skipLeaves\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x06R\bsnapshot\x12#\n" +
 	"\rbase_snapshot\x18\x04 \x01(\x06R\fbaseSnapshot\x12'\n" +
-	"\x0fsnapshot_ranges\x18\x05 \x03(\rR\x0esnapshotRanges\"\xf9\x01\n" +
+	"\x0fsnapshot_ranges\x18\x05 \x03(\rR\x0esnapshotRanges\"\xa9\x02\n" +
 	"\x13VerifyRangeResponse\x12!\n" +
 	"\fstream_count\x18\x01 \x01(\x04R\vstreamCount\x12\x1f\n" +
 	"\vpoint_count\x18\x02 \x01(\x04R\n" +
@@ -874,7 +898,8 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x0freachable_bytes\x18\x03 \x01(\x04R\x0ereachableBytes\x12!\n" +
 	"\fdamage_count\x18\x04 \x01(\x04R\vdamageCount\x12-\n" +
 	"\adamages\x18\x05 \x03(\v2\x13.phasordb.v1.DamageR\adamages\x12#\n" +
-	"\rdamage_digest\x18\x06 \x01(\x06R\fdamageDigest\"\xb0\x01\n" +
+	"\rdamage_digest\x18\x06 \x01(\x06R\fdamageDigest\x12.\n" +
+	"\x13repair_saves_leaves\x18\a \x01(\bR\x11repairSavesLeaves\"\xb0\x01\n" +
 	"\x06Damage\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
@@ -883,8 +908,10 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x06object\x18\x05 \x01(\tR\x06object\"N\n" +
 	"\x11DropDamageRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12#\n" +
-	"\rdamage_digest\x18\x02 \x01(\x06R\fdamageDigest\"\x14\n" +
-	"\x12DropDamageResponse\"<\n" +
+	"\rdamage_digest\x18\x02 \x01(\x06R\fdamageDigest\"m\n" +
+	"\x12DropDamageResponse\x12%\n" +
+	"\x0esalvage_prefix\x18\x01 \x01(\tR\rsalvagePrefix\x120\n" +
+	"\x14salvaged_point_count\x18\x02 \x01(\x04R\x12salvagedPointCount\"<\n" +
 	"\x13MeasureStoreRequest\x12%\n" +
 	"\x0echecks_indexes\x18\x01 \x01(\bR\rchecksIndexes\"\x87\x01\n" +
 	"\x14MeasureStoreResponse\x12!\n" +

@@ -35,6 +35,8 @@ That deletes `samplerate.go`, the bit count, and the measures of cycles, blocks 
 - **Require `--radix` for every status above 9.** `Quality=192` is an ordinary column, and nothing in it suggests hexadecimal. Unpadded hexadecimal without letters therefore still needs the user's flag.
 - **Always try single quotes as a second dialect.** It won on files with double quotes, because splitting a quoted cell yields more numbers; two existing tests caught that. It is now tried only if a single-quoted number exists.
 - **Refuse whenever any integer column separates repeated times.** A measurement always does, so the message named the wrong column. The sawtooth test stays, but it can only cause a refusal.
+- **A new, shorter list of key names.** All tests passed, but a comparison with 0.4.0 showed renamed streams: `PMU` beside `Tag` had become a value instead of a part of the name.
+  A silent renaming is worse than a refusal, so the old names stayed. Such a comparison on 6,000 random tables then guided the remaining rules.
 
 ## Results
 

@@ -3,7 +3,6 @@
 package operationstest
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,11 +12,10 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // checkUndoOfUnflushedDeletion drops a deferred overwrite of 900 of 1,000 points, or its list, while a later deletion is unflushed.
-func checkUndoOfUnflushedDeletion(t *testing.T, isListDamaged bool) error {
+func checkUndoOfUnflushedDeletion(t *testing.T, isListDamaged bool, expectedCount int) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, RangeCount: 1})
 	connection, node := c.ConnectClient(t.Context()), localcluster.NodeName(0)
 	deleteInterval := func(interval series.Interval) {
@@ -51,16 +49,11 @@ func checkUndoOfUnflushedDeletion(t *testing.T, isListDamaged bool) error {
 	undoAllDeletions(t, connection)
 	points, err := connection.Raw(t.Context(), series.IDFromName("a"), series.AllTime)
 	require.NoError(t, err)
-	if len(points.Times) != 100 {
-		return fmt.Errorf("the undo restored %d points, expected 100", len(points.Times))
-	}
-	return nil
+	require.Len(t, points.Times, expectedCount)
 }
 
-func TestUndoOfAnUnflushedDeletionOmitsWhatADroppedWriteHadReplaced(t *testing.T) {
-	require.NoError(t, checkUndoOfUnflushedDeletion(t, false))
-}
-
-func TestUndoOfAnUnflushedDeletionOmitsWhatADroppedListHadReplaced(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkUndoOfUnflushedDeletion(t, true), "the undo restored 1000 points")
+// The undo restores none of the 900 replaced values. A dropped list does not show which of the 1,000 those are.
+func TestUndoAfterRepairRestoresNoReplacedValue(t *testing.T) {
+	t.Run("dropped write", func(t *testing.T) { checkUndoOfUnflushedDeletion(t, false, 100) })
+	t.Run("dropped list", func(t *testing.T) { checkUndoOfUnflushedDeletion(t, true, 0) })
 }

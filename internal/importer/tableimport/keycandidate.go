@@ -2,6 +2,7 @@ package tableimport
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
@@ -18,15 +19,17 @@ const (
 // These patterns match the result of normalizeName.
 var (
 	// A column such as "Relay" or "Station" can also contain the state or the power of that source.
-	sourceNamePattern = regexp.MustCompile(`^(?:(?:` + sourceNames + `)(?:name|tag|reference|acronym)?|name|id|key)$`)
-	deviceNamePattern = regexp.MustCompile(`^(?:` + deviceNames + `|(?:` + sourceNames + `)(?:name|tag|reference|acronym))$`)
-	sourceIDPattern   = regexp.MustCompile(`^(?:(?:` + sourceNames + `|unit|historian)(?:` + identifierSuffixes + `)|idcode)$`)
+	sourceNamePattern    = regexp.MustCompile(`^(?:(?:` + sourceNames + `)(?:name|tag|reference|acronym)?|name|id|key)$`)
+	deviceNamePattern    = regexp.MustCompile(`^(?:` + deviceNames + `)$`)
+	qualifiedNamePattern = regexp.MustCompile(`^(?:` + sourceNames + `)(?:name|tag|reference|acronym)$`)
+	sourceIDPattern      = regexp.MustCompile(`^(?:(?:` + sourceNames + `|unit|historian)(?:` + identifierSuffixes + `)|idcode)$`)
 
 	locationNamePattern   = regexp.MustCompile(`^(?:` + locationNames + `)(?:name|` + identifierSuffixes + `)?$`)
-	annotationNamePattern = regexp.MustCompile(`note|comment|remark|message|firmware|version|` +
-		`(?:state|event|alarm|valid|label|(?:time|clock|sync)source|(?:error|fault)code)$`)
-	timePartNamePattern = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
-	unitNamePattern     = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
+	annotationNamePattern = regexp.MustCompile(`note|comment|remark|message|` +
+		`(?:state|event|alarm|valid|(?:time|clock|sync)source|(?:error|fault)code)$`)
+	attributeNamePattern = regexp.MustCompile(`description|firmware|version|(?:mode|label)$`)
+	timePartNamePattern  = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
+	unitNamePattern      = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
 )
 
 // identifierWordPattern matches the last word of a name such as "BusID" or "Modbus address".
@@ -43,11 +46,16 @@ type keyCandidate struct {
 	Column
 	normalizedName string
 	isText         bool
+	hasFractions   bool // Some number is no integer.
 	isBesideValue  bool // The file has another column with a name such as "Value".
 
 	// The results of measureCells.
 	distinctCount int
 	isRecurring   bool // Some identifier occurs at two times.
+	isRepetitive  bool // Each identifier has two rows on average.
+	isDense       bool // Each identifier has, on average, a row at most times.
+	hasUnitCells  bool
+	isSequential  bool // Most cells are the preceding cell plus 1.
 	isState       bool // Most cells are words such as "OK" or "closed".
 }
 
@@ -61,6 +69,7 @@ func listKeyCandidates(columns []Column, rows []row, hasGenericColumn bool) (can
 			cell := row.cell(column.index)
 			if _, isInteger := parseInteger(cell); isInteger || acceptsFractions && isValue(cell) {
 				numberCount++
+				candidate.hasFractions = candidate.hasFractions || !isInteger && strings.ContainsAny(cell, ".,")
 			} else if isValue(cell) || textformat.IsDate(cell) || clockPattern.MatchString(cell) {
 				textCount, numberCount = 0, 0
 				break
@@ -76,9 +85,12 @@ func listKeyCandidates(columns []Column, rows []row, hasGenericColumn bool) (can
 }
 
 func (c *keyCandidate) measureCells(rows []timedRow) {
-	firstTimes, stateCount := map[string]int64{}, 0
-	for _, row := range rows {
+	firstTimes, times := map[string]int64{}, map[int64]bool{}
+	var stateCount, incrementCount int
+	var previousNumber int64
+	for index, row := range rows {
 		cell := row.cell(c.index)
+		times[row.time] = true
 		if firstTime, exists := firstTimes[cell]; exists {
 			c.isRecurring = c.isRecurring || firstTime != row.time
 		} else if !isMissing(cell) {
@@ -86,9 +98,20 @@ func (c *keyCandidate) measureCells(rows []timedRow) {
 		}
 		if c.isText && stateCellPattern.MatchString(cell) {
 			stateCount++
+		} else if !c.isText {
+			number, _ := parseInteger(cell)
+			if index > 0 && number == previousNumber+1 {
+				incrementCount++
+			}
+			previousNumber = number
 		}
 	}
 	c.distinctCount, c.isState = len(firstTimes), 2*stateCount > len(rows)
+	c.isRepetitive, c.isDense = 2*c.distinctCount <= len(rows), 2*len(rows) > c.distinctCount*len(times)
+	c.hasUnitCells = c.isUnit() && !slices.ContainsFunc(rows, func(row timedRow) bool {
+		return !isMissing(row.cell(c.index)) && !anyUnitPattern.MatchString(strings.TrimSuffix(row.cell(c.index), "."))
+	})
+	c.isSequential = 4*incrementCount >= 3*(len(rows)-1)
 }
 
 func (c keyCandidate) hasIDName() bool     { return sourceIDPattern.MatchString(c.normalizedName) }
@@ -104,12 +127,21 @@ func (c keyCandidate) isTimePart() bool {
 	return findFractionUnit(name) != 0 || counterNamePattern.MatchString(name) || timePartNamePattern.MatchString(name)
 }
 
-// isKeyByName reports whether the column identifies a device or a signal, whatever the times are.
-func (c keyCandidate) isKeyByName() bool {
-	if c.hasIDName() {
-		return c.isRecurring && !c.isState
+// hasKeyName reports whether the column belongs to the key if the table has one.
+// A column such as "ID" may number the rows instead, and the numbers in "Signal" may be measurements.
+func (c keyCandidate) hasKeyName() bool {
+	if c.isText && c.hasSourceName() && !c.hasRowIDName() && (c.normalizedName != "name" || c.isRecurring || c.isBesideValue) {
+		return !c.isState
 	}
-	return c.isText && !c.isState && (deviceNamePattern.MatchString(c.normalizedName) || c.hasSourceName() && c.isBesideValue && (c.isRecurring || !c.hasRowIDName()))
+	isDevice := deviceNamePattern.MatchString(c.normalizedName) && !c.hasFractions
+	return (c.hasIDName() || c.hasRowIDName() || isDevice) && c.isRecurring && !c.isSequential
+}
+
+// isCertainKey reports whether a column with a key's name shows that the table has keys, whatever the times are.
+func (c keyCandidate) isCertainKey() bool {
+	hasClearName := c.hasIDName() || c.isBesideValue && !c.hasRowIDName() ||
+		c.isText && (deviceNamePattern.MatchString(c.normalizedName) || qualifiedNamePattern.MatchString(c.normalizedName))
+	return c.distinctCount > 1 && c.hasKeyName() && hasClearName
 }
 
 // hasRowIDName reports whether the column can have another identifier in each row.
@@ -123,22 +155,25 @@ func (c keyCandidate) hasIdentifierName() bool {
 		c.hasSourceName() && (c.isBesideValue || deviceNamePattern.MatchString(c.normalizedName))
 }
 
-// isKeyByTimes reports whether the column is a key if it separates rows that would overwrite each other.
-// Measurements also separate such rows, so numbers need the name of an identifier.
-func (c keyCandidate) isKeyByTimes(hasOneTime bool) bool {
-	return (c.isRecurring || hasOneTime) && !c.isAnnotation() && !c.isTimePart() && (c.isText || c.hasIdentifierName())
+// mayResolveConflicts reports whether the column can be the key that separates rows which would overwrite each other.
+// Noisy measurements also separate such rows, but no one of their values occurs at most times.
+func (c keyCandidate) mayResolveConflicts(hasOneTime bool) bool {
+	name := c.normalizedName
+	hasName := c.hasIDName() || c.hasRowIDName() || deviceNamePattern.MatchString(name) ||
+		c.isDense && (c.hasIdentifierName() || c.hasSourceName() || locationNamePattern.MatchString(name) || name == "phase") && !strings.HasSuffix(name, "name")
+	return (c.isRecurring || hasOneTime) && !c.isAnnotation() && !c.isTimePart() && (c.isText || hasName)
 }
 
 // mayIdentify reports whether different cells of the column can belong to different devices or signals.
 // A name with a slash is that of a stream.
 func (c keyCandidate) mayIdentify() bool {
 	switch name := c.normalizedName; {
-	case c.isAnnotation() || c.isState || c.isUnit() || c.isTimePart():
+	case c.isAnnotation() || c.isState || c.hasUnitCells || c.isTimePart() && !c.isText || attributeNamePattern.MatchString(name) && !c.isBesideValue:
 		return false
 	case c.isText:
 		return c.isRecurring || c.distinctCount == 1 || c.hasSourceName() && !c.hasRowIDName() && name != "name"
 	default:
-		hasName := c.hasIdentifierName() || locationNamePattern.MatchString(name)
+		hasName := c.hasIdentifierName() || locationNamePattern.MatchString(name) || (c.hasSourceName() || name == "phase") && c.isRepetitive && c.distinctCount > 1
 		return hasName && (c.isRecurring || c.distinctCount == 1) && !strings.Contains(c.Name, "/")
 	}
 }

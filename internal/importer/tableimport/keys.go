@@ -71,15 +71,14 @@ func (c conflicts) isResolvedBy(next conflicts) bool {
 // detectKeys returns the key columns in file order, or none for the wide layout.
 func detectKeys(candidates []keyCandidate, rows []timedRow) []Column {
 	var keys, possibleKeys, units []Column
-	isLong := false
+	isLong := slices.ContainsFunc(candidates, keyCandidate.isCertainKey)
 	hasOneTime := !slices.ContainsFunc(rows, func(row timedRow) bool { return row.time != rows[0].time })
 	for _, candidate := range candidates {
 		switch {
-		case candidate.isKeyByName():
+		case candidate.hasKeyName():
 			keys = append(keys, candidate.Column)
-			isLong = isLong || candidate.distinctCount > 1
-		case !candidate.isKeyByTimes(hasOneTime):
-		case candidate.isUnit(): // Signals can differ in their units too, but any other column is a better name for them.
+		case !candidate.mayResolveConflicts(hasOneTime):
+		case unitNamePattern.MatchString(candidate.normalizedName): // Signals can differ in their units too, but any other column is a better name for them.
 			units = append(units, candidate.Column)
 		default:
 			possibleKeys = append(possibleKeys, candidate.Column)
@@ -88,13 +87,8 @@ func detectKeys(candidates []keyCandidate, rows []timedRow) []Column {
 	if extended := extendKeys(keys, append(possibleKeys, units...), rows); extended != nil {
 		keys, isLong = extended, true
 	}
-	if !isLong {
+	if !isLong && (len(keys) == 0 || countConflicts(rows, keys).overlapCount == countConflicts(rows, nil).overlapCount) {
 		return nil
-	}
-	for _, candidate := range candidates { // A column such as "Measurement" qualifies the other keys.
-		if candidate.isText && candidate.hasSourceName() && candidate.mayIdentify() && candidate.distinctCount == 1 && !slices.Contains(keys, candidate.Column) {
-			keys = append(keys, candidate.Column)
-		}
 	}
 	slices.SortFunc(keys, func(a, b Column) int { return cmp.Compare(a.index, b.index) })
 	return keys
@@ -161,7 +155,7 @@ func checkUndecidedColumns(candidates []keyCandidate, keys []Column, rows []time
 	}
 	for _, candidate := range candidates {
 		if !candidate.isText && !candidate.isAnnotation() && remaining.isSystematic(remaining.repeatCount) &&
-			(2*candidate.distinctCount <= len(rows) || isSawtooth(candidate.Column, rows)) && addKey(candidate).repeatCount == 0 {
+			(candidate.isRepetitive || candidate.hasIdentifierName() || isSawtooth(candidate.Column, rows)) && addKey(candidate).repeatCount == 0 {
 			return fmt.Errorf("rows with the same time differ in column %q, and would overwrite each other; "+
 				"if it divides the second, pass --subsecond %q; %s", candidate.Name, candidate.Name+"=FIRST..LAST", adviseOnKey(keys, candidate.Name))
 		}

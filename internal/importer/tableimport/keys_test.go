@@ -14,8 +14,8 @@ func TestLongLayoutIsReadWithAnyNamesOrderAndSeparator(t *testing.T) {
 	textIDs, numericIDs := [2]string{"north-1", "PPA:7"}, [2]string{"4", "009"}
 	for name, idPairs := range map[string][][2]string{
 		"ID": {textIDs, numericIDs}, "DeviceID": {textIDs, numericIDs, {"1.1", "1.10"}, {"7", "A1"}},
-		"pmu": {textIDs, numericIDs}, "Station No.": {numericIDs}, "point_tag": {textIDs}, "Channel": {textIDs},
-		"Bay Nr": {numericIDs}, "Messstelle": {textIDs}, "Unit": {textIDs},
+		"pmu": {textIDs, numericIDs}, "Station No.": {numericIDs}, "point_tag": {textIDs}, "Channel": {textIDs, numericIDs},
+		"Bay Nr": {numericIDs}, "Messstelle": {textIDs}, "Unit": {textIDs, numericIDs},
 	} {
 		for _, ids := range idPairs {
 			for _, rowOrder := range [][]int{{0, 1, 2, 3, 4, 5}, {0, 3, 1, 4, 2, 5}} {
@@ -56,6 +56,9 @@ func TestKeyColumnsAreDetected(t *testing.T) {
 		"unit first":      {"t,Unit,Größe,Value|@0,Hz,f,1|@0,V,v,2", "f 0:1 v 0:2"},
 		"query output":    {"name,time,value|'=a/b,@0,1|c,@0,2", "=a/b 0:1 c 0:2"},
 		"row IDs and key": {"id,t,Tag,Value|1,@0,a,5|2,@0,b,6|3,@1,a,7", "a/id 0:1 1000:3 a 0:5 1000:7 b/id 0:2 b 0:6"},
+
+		"redundant keys":  {"t,PMU,Tag,Value|@0,7,a,1|@0,9,b,2|@1,7,a,3", "7/a 0:1 1000:3 9/b 0:2"},
+		"constant number": {"t,PMU,Signal,Value|@0,7,a,1|@0,7,b,2|@1,7,a,3", "7/a 0:1 1000:3 7/b 0:2"},
 
 		"one device":      {"t,TermID,f|@0,1,5|@1,1,6", "TermID 0:1 1000:1 f 0:5 1000:6"},
 		"one signal":      {"t,Signal,Value|@0,a,5|@1,a,6", "Value 0:5 1000:6"},
@@ -179,8 +182,7 @@ func TestUncertainKey(t *testing.T) {
 		"skewed clocks":    {"PMU", "t,PMU,f|@0,4,1|@0.1,9,2|@1,4,3", "4/f 0:1 1000:3 9/f 100:2"},
 		"alternating text": {"Ort", "t,Ort,Value|@0,a,1|@1,b,2|@2,a,3|@3,b,4", "a 0:1 2000:3 b 1000:2 3000:4"},
 		"blocks of text":   {"Ort", "t,Ort,f|@0,a,1|@1,a,2|@2,b,3", "a/f 0:1 1000:2 b/f 2000:3"},
-		"numbered channel": {"Channel", "t,Channel,f|@0,4,1.5|@0,9,2.5|@1,4,3.5|@1,9,4.5", "4/f 0:1.5 1000:3.5 9/f 0:2.5 1000:4.5"},
-		"numbered unit":    {"Unit", "t,Unit,f|@0,4,1.5|@0,9,2.5|@1,4,3.5|@1,9,4.5", "4/f 0:1.5 1000:3.5 9/f 0:2.5 1000:4.5"},
+		"numbered channel": {"Channel", "t,Channel,f|@0,4,1.5|@1,9,2.5|@2,4,3.5|@3,9,4.5", "4/f 0:1.5 2000:3.5 9/f 1000:2.5 3000:4.5"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checkError(t, test.text, Options{}, fmt.Sprintf("--key-column %q, and otherwise --wide", test.column))

@@ -9,7 +9,7 @@ import (
 // therefore UTC only if every word above them is known to name no zone.
 var zonelessWordPattern = regexp.MustCompile(`(?i)^(?:` + strings.Join([]string{
 	// Words for a date or a time.
-	`dates?|times?|stamps?|ts?|dt|tm|clock|when|instant|moment|epoch|soc|z|zulu|` +
+	`dates?|times?|stamps?|ts?|dt|dtm|tm|clock|when|instant|moment|epoch|soc|z|zulu|` +
 		`(?:mess|referenz|uhr|start|end)?zeit(?:stempel|punkt)?|datum|tijd(?:stip|stempel)?|tid(?:spunkt|punkt)?|dato|aika|` +
 		`heure|temps|horodat(?:age|e)|fecha|hora|tiempo|marca|data|ora|orario|tempo|czas|čas|время|дата|时间戳?|日期|時間|時刻|日時|日付|시간|일시`,
 	// Units and formats.
@@ -21,7 +21,7 @@ var zonelessWordPattern = regexp.MustCompile(`(?i)^(?:` + strings.Join([]string{
 		`start|begin(?:ning)?|end(?:ing)?|stop|elapsed|rel(?:ative)?|abs(?:olute)?|offset|trigger|interval|period|index|order|` +
 		`sampl(?:ed?|ing)|frame|scan|event|record(?:ed|ing)?|measure(?:d|ment)|observ(?:ed|ation)|obs|read(?:ing)?|log(?:ged)?|` +
 		`creat(?:ed|ion)|updated?|insert(?:ed)?|ingest(?:ed|ion)?|receive?d?|sent|arrival|acqui(?:red|sition)|captured?|collect(?:ed|ion)|` +
-		`report(?:ed)?|valid|ref(?:erence)?|window|bucket|mean|average|value|frequency|voltage|current|power|angle`,
+		`report(?:ed)?|valid|settlement|ref(?:erence)?|window|bucket|mean|average|value|frequency|voltage|current|power|angle`,
 	`since|from|of|in|at|on|and|the|und|et|y|e|de`,
 }, "|") + `)$`)
 
@@ -31,7 +31,7 @@ func findUnknownWord(text string) string {
 		if zonelessWordPattern.MatchString(word) {
 			continue
 		}
-		for _, part := range strings.Fields(adjoinedWordPattern.ReplaceAllString(word, " ")) { // As in "eventtime".
+		for part := range strings.FieldsSeq(adjoinedWordPattern.ReplaceAllString(word, " ")) { // As in "eventtime".
 			if !zonelessWordPattern.MatchString(part) {
 				return part
 			}

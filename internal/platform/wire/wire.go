@@ -89,6 +89,9 @@ func (d *Decoder) Finish() error {
 // HasMore reports whether any byte is unread.
 func (d *Decoder) HasMore() bool { return len(d.data) > 0 }
 
+// CountRemainingBytes returns the length of the unread data.
+func (d *Decoder) CountRemainingBytes() int { return len(d.data) }
+
 // readFixed reads a field of at most 16 bytes.
 func (d *Decoder) readFixed(size int) []byte {
 	if size > len(d.data) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -10,20 +9,13 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
-	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
-	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	maxRelocatedObjects = 4096
-	// repairReplayTimeout bounds the wait of a repair for a replay, which may itself need that repair.
-	repairReplayTimeout      = 10 * time.Second
-	repairReplayPollInterval = 20 * time.Millisecond
-)
+const maxRelocatedObjects = 4096
 
 // GetPins implements peer.Node.
 func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
@@ -80,7 +72,7 @@ func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) 
 	if err := n.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
 		return nil, err
 	}
-	response := &pb.VerifyRangeResponse{DamageDigest: result.ComputeDigest()}
+	response := &pb.VerifyRangeResponse{DamageDigest: result.ComputeDigest(), RepairSavesLeaves: true}
 	addVerification(response, &result)
 	return response, nil
 }
@@ -106,66 +98,6 @@ func (n *Node) forwardVerification(
 		return nil, unavailable
 	}
 	return response, transport.FromRPCError(err)
-}
-
-// DropDamage implements peer.Node.
-func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
-	inc, err := n.getIncarnation()
-	if err != nil {
-		return nil, err
-	}
-	// All data looks damaged in an unmounted store.
-	if err := storeidentity.RequireCheckpoint(ctx, n.objects); err != nil {
-		return nil, err
-	}
-	verified, err := n.verifyOwnRange(ctx, inc, request.Range)
-	if err != nil || len(verified.Damages) == 0 {
-		return &pb.DropDamageResponse{}, err
-	}
-	if request.DamageDigest != 0 && request.DamageDigest != verified.ComputeDigest() {
-		return nil, series.Errorf(series.CodeDataLoss, "the damage of range %d has changed since it was reported; verify it again", request.Range)
-	}
-	if verified.HasDeferredDamage() {
-		if err := inc.flushBeforeRepair(ctx, request.Range); err != nil {
-			return nil, err
-		}
-	}
-	resume := inc.changeLog.Suspend(request.Range)
-	err = inc.flusher.DropDamage(inc.ctx, request.Range, verified)
-	if resume(); err == nil {
-		n.applyDeferred(ctx)
-	}
-	return &pb.DropDamageResponse{}, err
-}
-
-// flushBeforeRepair stores the unflushed mutations of the range index, as far as its damage permits.
-// A repair records what an undo must omit only for the deletions that the root has.
-func (inc *incarnation) flushBeforeRepair(ctx context.Context, index uint32) error {
-	for startTime := inc.scheduler.Now(); inc.scheduler.Since(startTime) < repairReplayTimeout; {
-		record := inc.configStore.Snapshot().Ranges[index]
-		if len(record.Pending) == 0 || inc.committer.GetRangeStatus(cluster.RangeEpoch{Range: index, Epoch: record.Epoch}).Failure != "" {
-			break
-		}
-		if !inc.scheduler.Sleep(ctx, repairReplayPollInterval) {
-			return ctx.Err()
-		}
-	}
-	err := inc.flusher.Flush(inc.ctx)
-	if _, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
-		return nil
-	}
-	return err
-}
-
-// verifyOwnRange reads all of a range, so it must not delay flushes.
-func (n *Node) verifyOwnRange(ctx context.Context, inc *incarnation, index uint32) (*tree.Verification, error) {
-	if ranges := n.configStore.Snapshot().Ranges; int(index) >= len(ranges) || ranges[index].Owner != inc.journal.ID {
-		return nil, writebuffer.NewNotServedError(index)
-	}
-	hold := n.pins.NewHold(inc.journal.ID)
-	defer hold.Release()
-	result := new(tree.Verification)
-	return result, n.trees.VerifyRange(ctx, index, hold.PinRange(index).Ranges[index].Root, result)
 }
 
 // MeasureStore implements peer.Node.

@@ -130,14 +130,28 @@ func DecodeBlock(block []byte, reuse Points) (_ Points, err error) {
 	if preferred.Times, preferred.Values, err = codec.Decode(decoder.ReadBytes(), preferred.Times[:0], preferred.Values[:0]); err != nil {
 		return Points{}, err
 	}
-	columns, err := readColumns(decoder, len(preferred.Times))
-	if err != nil {
+	columns := readColumns(decoder, len(preferred.Times))
+	if err := decoder.Finish(); err != nil {
 		return Points{}, err
 	}
 	return expandColumns(columns, *preferred, reuse)
 }
 
-func readColumns(decoder *wire.Decoder, timeCount int) ([]runColumn, error) {
+// ListBlockLengths is codec.ListLengths for the blocks of AppendBlock.
+func ListBlockLengths(data []byte) []int {
+	if !BlockHasRuns(data) {
+		return codec.ListLengths(data)
+	}
+	decoder := wire.NewDecoder(data, runsHeader)
+	times, _, err := codec.Decode(decoder.ReadBytes(), nil, nil)
+	if err != nil {
+		return nil
+	}
+	readColumns(decoder, len(times))
+	return []int{len(data) - decoder.CountRemainingBytes()}
+}
+
+func readColumns(decoder *wire.Decoder, timeCount int) []runColumn {
 	columns := make([]runColumn, decoder.ReadCount(minRunBytes))
 	freeVersionCount := MaxBlockVersions
 	if timeCount == 1 {
@@ -164,7 +178,7 @@ func readColumns(decoder *wire.Decoder, timeCount int) ([]runColumn, error) {
 			column.differences = series.Points{Times: times, Values: values}
 		}
 	}
-	return columns, decoder.Finish()
+	return columns
 }
 
 // expandColumns sorts the versions of columns by time, with a counting sort.

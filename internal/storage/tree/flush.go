@@ -64,8 +64,6 @@ type RangeUpdate struct {
 	losesHistory bool
 	// undoDeltas replaces Deltas in the new undo records of the streams that have lost a deferred blob.
 	undoDeltas map[series.StreamID][]memtable.Delta
-	// losesDeferredList reports that a repair drops deferred points of unknown streams and times.
-	losesDeferredList bool
 	// lostPoints has the streams that lose deferred blobs in a repair, with the spans of their points.
 	// lostIdentities has the names of those that may lose more than points.
 	lostPoints     map[series.StreamID][]series.Interval

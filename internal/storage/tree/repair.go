@@ -50,8 +50,8 @@ func (u *RangeUpdate) needsSecondCopy(blob, second *treeformat.Pointer) bool {
 
 func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.RangeRoot) error {
 	if update.isDamaged[root.Deferred] {
-		f.replaceDeferredList(root, nil, nil)
-		update.losesHistory, update.losesDeferredList = true, true
+		update.losesHistory = true
+		return f.replaceListByPlaceholders(root)
 	}
 	stored, err := f.store.NewLoader(f.ctx).LoadDeferredList(root)
 	if err != nil {
@@ -73,6 +73,34 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	update.lostPoints = lostPoints
 	f.replaceDeferredList(root, stored, intact)
 	return f.describeLostBlobs(update, root, lost)
+}
+
+// replaceListByPlaceholders gives each stream that has points or deleted points a damaged deferred blob for all time. Flushes can then
+// defer further mutations behind it, and a later repair drops it as any other. The zero ID stands for the streams that only the list had.
+func (f *flush) replaceListByPlaceholders(root *treeformat.RangeRoot) error {
+	loader := f.store.NewLoader(f.ctx)
+	streams, err := loader.LoadCatalog(root)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	records, _, err := loader.LoadUndoRecords(root)
+	if err != nil {
+		return err
+	}
+	ids := []series.StreamID{{}}
+	for index := range streams {
+		ids = append(ids, streams[index].ID)
+	}
+	for index := range records {
+		ids = append(ids, records[index].Stream.ID)
+	}
+	slices.SortFunc(ids, treeformat.CompareIDs)
+	var placeholders []treeformat.DeferredBlob
+	for _, id := range slices.Compact(ids) {
+		placeholders = append(placeholders, treeformat.DeferredBlob{Pointer: treewalk.MakePlaceholder(root.Deferred), Stream: id, Span: series.AllTime})
+	}
+	f.replaceDeferredList(root, nil, placeholders)
+	return nil
 }
 
 // markDroppedSpans records the spans of the damaged elements of blobs in the intact ones, whose

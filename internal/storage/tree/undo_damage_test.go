@@ -159,10 +159,11 @@ func TestUndoOmitsTheValuesThatADroppedDeferredWriteHadReplaced(t *testing.T) {
 			require.Equal(t, test.isDeletionDeferred, len(blobs) > 1)
 			if test.isListDamaged {
 				r.damageBlob(r.parseRoot().Deferred)
+				r.repairDamage(treewalk.DamagedDeferredList)
 			} else {
 				r.damageBlob(blobs[len(blobs)-1].Pointer)
+				r.repairDamage(treewalk.DamagedDeferredBlob)
 			}
-			r.repairDamage(treewalk.DamagedDeferredBlob)
 			r.flushDeferring()
 			r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
 			checkRaw(t, r.openStream(id), series.AllTime, test.expected)
@@ -274,4 +275,29 @@ func TestUndoRestoresTheWritesThatFollowADroppedDeferredWrite(t *testing.T) {
 		r.undo(deletions, 1<<20, func() {})
 		checkRaw(t, r.openStream(id), series.AllTime, series.Points{Times: []int64{0, 2}, Values: []float64{1, 3}})
 	}
+}
+
+func TestMutationsAreDeferredBehindADroppedList(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.write(id, series.Points{Times: []int64{0, 1}, Values: []float64{1, 1}})
+	r.flushDeferring()
+	restoreCatalog := r.damageCatalog()
+	r.write(id, series.Points{Times: []int64{1}, Values: []float64{2}})
+	r.flushDeferring()
+	restoreCatalog()
+	restoreList := r.damageBlob(r.parseRoot().Deferred)
+	first, _ := r.verify().SplitRepair()
+	r.flush(Maintenance{DropsDamage: first})
+	restoreList()
+
+	// A replay takes several flushes, and the repair is repeated after a crash.
+	later := series.Points{Times: []int64{5}, Values: []float64{3}}
+	r.write(id, later)
+	r.flushDeferring()
+	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime})
+	r.flushDeferring()
+	r.repairDamage(treewalk.DamagedDeferredBlob)
+	r.flushDeferring()
+	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
+	checkRaw(t, r.openStream(id), series.AllTime, later)
 }

@@ -90,9 +90,6 @@ func (e *undoLogEdit) markErased() {
 		if e.update.DropsDamage != nil {
 			intervals = slices.Concat(treeformat.ListDeletedIntervals(e.update.Deltas[id]), e.update.lostPoints[id])
 		}
-		if e.update.losesDeferredList {
-			intervals = append(intervals, series.AllTime)
-		}
 		if e.update.ExpireBefore != nil {
 			intervals = append(intervals, series.Interval{Start: series.MinTime, End: *e.update.ExpireBefore})
 		}

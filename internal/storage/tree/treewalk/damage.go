@@ -1,8 +1,6 @@
 package treewalk
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -20,6 +18,7 @@ const (
 	DamagedMetadata      DamageKind = "metadata list"
 	DamagedRootBlobCopy  DamageKind = "one of two copies of the catalog or the metadata list"
 	DamagedDeferredBlob  DamageKind = "deferred writes"
+	DamagedDeferredList  DamageKind = "list of deferred writes"
 	DamagedUndoCopy      DamageKind = "one of two copies of the undo log"
 	DamagedUndoLog       DamageKind = "undo log"
 	DamagedUndoRecord    DamageKind = "undo record"
@@ -35,14 +34,36 @@ type Damage struct {
 	Interval series.Interval
 	// Blob is the zero value for a damaged root.
 	Blob treeformat.Pointer
+	// Height is that of a damaged leaf or node.
+	Height uint8
 	// UndoRecord is the UndoRecord.Deltas of the record that retains the blob, if any.
 	UndoRecord treeformat.Pointer
 	Err        error
 }
 
-// HasDeferredDamage reports whether a deferred blob or the list of those is damaged.
-func (v *Verification) HasDeferredDamage() bool {
-	return slices.ContainsFunc(v.Damages, func(damage Damage) bool { return damage.Kind == DamagedDeferredBlob })
+// SplitRepair returns the damage that each of the two steps of a repair drops. The second has the deferred blobs,
+// including the placeholders by which the first replaces a damaged list.
+func (v *Verification) SplitRepair() (first, second *Verification) {
+	first, second = new(Verification), new(Verification)
+	for _, damage := range v.Damages {
+		if damage.Kind != DamagedDeferredBlob {
+			first.Damages = append(first.Damages, damage)
+		}
+		if damage.Kind == DamagedDeferredList {
+			damage.Kind, damage.Blob = DamagedDeferredBlob, MakePlaceholder(damage.Blob)
+		}
+		if damage.Kind == DamagedDeferredBlob {
+			second.Damages = append(second.Damages, damage)
+		}
+	}
+	return first, second
+}
+
+// MakePlaceholder returns the pointer that stands for the unknown blobs of a damaged deferred list.
+// Its read fails as that of a damaged blob does, even if the object is restored.
+func MakePlaceholder(list treeformat.Pointer) treeformat.Pointer {
+	list.Checksum = ^list.Checksum
+	return list
 }
 
 // ComputeDigest identifies the list of damaged blobs. It is never zero.

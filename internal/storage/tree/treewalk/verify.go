@@ -173,6 +173,7 @@ func (v *verifier) recordBlobDamage(kind DamageKind, blob *treeformat.Pointer, e
 func (v *verifier) recordDamage(damaged *treeformat.Entry, err error) error {
 	if series.HasCode(err, series.CodeDataLoss) {
 		v.addDamage(v.location.Kind, &damaged.Pointer, series.Interval{Start: damaged.First, End: damaged.Last + 1}, err)
+		v.Damages[len(v.Damages)-1].Height = damaged.Height
 	}
 	return ignoreDamage(err)
 }

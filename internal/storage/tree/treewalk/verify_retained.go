@@ -60,7 +60,7 @@ func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord, baseTops []tr
 
 func (v *verifier) verifyDeferredBlobs(root *treeformat.RangeRoot, metadata []series.Stream) error {
 	blobs, _, err := treeload.ReadParsed(v.loader, &root.Deferred, treeformat.ParseDeferredList)
-	err = v.recordBlobDamage(DamagedDeferredBlob, &root.Deferred, err)
+	err = v.recordBlobDamage(DamagedDeferredList, &root.Deferred, err)
 	for index := 0; index < len(blobs) && err == nil && !v.SkipsLeaves; index++ {
 		blob := &blobs[index]
 		_, _, err = treeload.ReadParsed(v.loader, &blob.Pointer, treeformat.ParseDeltas)

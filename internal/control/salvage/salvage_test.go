@@ -1,0 +1,192 @@
+package salvage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/formats/columnar"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+// makePoints returns noise with NaNs, which become the exceptions that hide the end of a block.
+func makePoints(random *rand.Rand, start, count int64) (points series.Points) {
+	nanPeriod := 1 + random.IntN(200)
+	for time := start; time < start+count; time++ {
+		value := math.Round(random.NormFloat64()*1000) / 100
+		if nanPeriod < 150 && random.IntN(nanPeriod) == 0 {
+			value = math.NaN()
+		}
+		points.Times, points.Values = append(points.Times, 20*time+random.Int64N(2)), append(points.Values, value)
+	}
+	return points
+}
+
+func TestDecodeLeaves(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var data []byte
+		var expected []string
+		var start int64
+		for range 1 + random.IntN(6) {
+			points := makePoints(random, start, 1+random.Int64N(300))
+			start += int64(len(points.Times))
+			leaf := multirun.NewOrdinary(points)
+			if random.IntN(3) == 0 {
+				leaf = multirun.NewRun(series.RunID{1}, points)
+			}
+			data, expected = leaf.AppendBlock(data, points), append(expected, fmt.Sprint(points.Times, points.Values))
+		}
+		for _, damagedBytes := range []int{0, 100} {
+			var actual []string
+			for leaf := range decodeLeaves(append(make([]byte, damagedBytes), data...), 0, 20*start) {
+				actual = append(actual, fmt.Sprint(leaf.Times, leaf.Values))
+			}
+			require.Equal(t, expected, actual, "seed %d, after %d damaged bytes", seed, damagedBytes)
+		}
+	}
+}
+
+// testRange is range 7 of a store.
+type testRange struct {
+	*testing.T
+	objects             objectstore.Store
+	trees               *tree.Store
+	root                []byte
+	journal, flushCount int
+}
+
+func (r *testRange) flush(stream series.Stream, write func(*memtable.Buffer)) {
+	var buffer memtable.Buffer
+	buffer.Describe(stream)
+	write(&buffer)
+	r.flushCount += 3 // The numbers get a second digit.
+	roots, err := r.trees.Flush(r.Context(), fmt.Sprintf("%016x/%d", r.journal, r.flushCount), []tree.RangeUpdate{{
+		RangeState: tree.RangeState{Root: r.root, Deltas: map[series.StreamID][]memtable.Delta{stream.ID: {buffer.Take()}}}, Range: 7,
+	}})
+	require.NoError(r, err)
+	r.root = roots[0]
+}
+
+func (r *testRange) readObjects(prefix string) map[string][]byte {
+	contents := map[string][]byte{}
+	for info, err := range r.objects.List(r.Context(), prefix) {
+		require.NoError(r, err)
+		contents[info.Name], err = r.objects.ReadAt(r.Context(), info.Name, 0, int(info.Size))
+		require.NoError(r, err)
+	}
+	return contents
+}
+
+func (r *testRange) damageBlobs(blobs ...treeformat.Pointer) {
+	for _, blob := range blobs {
+		data := r.readObjects(blob.Object)[blob.Object]
+		data[blob.Offset] ^= 1
+		require.NoError(r, r.objects.Put(r.Context(), blob.Object, data))
+	}
+}
+
+// saveLeaves returns the values that an import of each directory would store, by "DIRECTORY:STREAM" and time.
+func (r *testRange) saveLeaves() map[string]map[string]string {
+	verified := new(tree.Verification)
+	require.NoError(r, r.trees.VerifyRange(r.Context(), 7, r.root, verified))
+	require.NotEmpty(r, verified.Damages)
+	result, err := SaveLeaves(r.Context(), Storage{task.System, r.objects, r.trees.VisitObjectIndexes}, 7, verified)
+	require.NoError(r, err)
+	streams, files := map[string]map[string]string{}, r.readObjects("salvage/")
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		file, err := columnar.OpenParquet(io.NewSectionReader(bytes.NewReader(files[name]), 0, int64(len(files[name]))))
+		require.NoError(r, err)
+		require.True(r, file.IsExport)
+		key := path.Dir(strings.TrimPrefix(name, result.Prefix)) + ":" + file.Fields[1].Name
+		if streams[key] == nil {
+			streams[key] = map[string]string{}
+		}
+		for batch, err := file.Read(); !errors.Is(err, io.EOF); batch, err = file.Read() {
+			require.NoError(r, err)
+			for row := range batch.RowCount {
+				streams[key][batch.Columns[0].FormatCell(row)] = batch.Columns[1].FormatCell(row)
+			}
+		}
+	}
+	return streams
+}
+
+func TestSaveLeaves(t *testing.T) {
+	a, b := series.Named("a"), series.Named("b")
+	newRange := func(t *testing.T) (*testRange, treeformat.RangeRoot, treeformat.Entry) {
+		objects := memory.New()
+		r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
+		r.flush(b, func(buffer *memtable.Buffer) { buffer.AppendPoint(0, 9) })
+		for value := range 4 {
+			r.flush(a, func(buffer *memtable.Buffer) {
+				buffer.Append([]int64{0, int64(1 + value)}, []float64{float64(value), 5})
+			})
+		}
+		root, catalog, err := r.trees.LoadRoot(t.Context(), r.root)
+		require.NoError(t, err)
+		return r, root, catalog.Streams.GetTops(a.ID)[0]
+	}
+	formatTime := func(time int) string { return fmt.Sprintf("1970-01-01T00:00:00.%09dZ", time) }
+	pointsOfA := map[string]string{formatTime(0): "3", formatTime(1): "5", formatTime(2): "5", formatTime(3): "5", formatTime(4): "5"}
+	pointsOfB := map[string]string{formatTime(0): "9"}
+	type saved = map[string]map[string]string
+
+	t.Run("catalog", func(t *testing.T) {
+		r, root, _ := newRange(t)
+		r.damageBlobs(root.Catalog, root.CatalogCopy)
+		require.Equal(t, saved{".:a": pointsOfA, ".:b": pointsOfB}, r.saveLeaves())
+	})
+	t.Run("root", func(t *testing.T) {
+		r, _, _ := newRange(t)
+		r.root[1] ^= 1
+		require.Equal(t, saved{".:unnamed@" + a.ID.String(): pointsOfA, ".:unnamed@" + b.ID.String(): pointsOfB}, r.saveLeaves())
+	})
+	t.Run("object of a node", func(t *testing.T) {
+		r, _, top := newRange(t)
+		require.NoError(t, r.objects.Delete(t.Context(), []string{top.Object}))
+		require.Equal(t, saved{".:a": pointsOfA}, r.saveLeaves())
+	})
+	t.Run("two journals and two runs", func(t *testing.T) {
+		r, _, _ := newRange(t)
+		r.journal++
+		r.flush(a, func(buffer *memtable.Buffer) { buffer.AppendPoint(0, 8) })
+		r.flush(b, func(buffer *memtable.Buffer) {
+			buffer.AppendRun(series.RunID{1}, []int64{1}, []float64{1})
+			buffer.AppendRun(series.RunID{2}, []int64{1}, []float64{2})
+		})
+		root, err := treeformat.ParseRoot(r.root)
+		require.NoError(t, err)
+		r.damageBlobs(root.Catalog, root.CatalogCopy)
+		agreed := maps.Clone(pointsOfA)
+		delete(agreed, formatTime(0))
+		require.Equal(t, saved{
+			".:a": agreed, "ambiguous-0000000000000000:a": {formatTime(0): "3"}, "ambiguous-0000000000000001:a": {formatTime(0): "8"},
+			".:b": {formatTime(0): "9", formatTime(1): "1"}, "run-" + series.RunID{2}.String() + ":b": {formatTime(1): "2"},
+		}, r.saveLeaves())
+	})
+	t.Run("leaf", func(t *testing.T) {
+		r, _, top := newRange(t)
+		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&top)
+		require.NoError(t, err)
+		r.damageBlobs(leaves[0].Pointer)
+		require.Empty(t, r.saveLeaves())
+	})
+}

@@ -1,0 +1,159 @@
+package salvage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A stream's files are stored once they have maxBufferedPoints together.
+const maxBufferedPoints = 1 << 20
+
+// streamSaver writes the files of one stream.
+type streamSaver struct {
+	objects objectstore.Store
+	prefix  string
+	stream  *lostStream
+	// undecided has the points whose times a later extent can also have.
+	undecided []foundPoint
+	// files has the unsaved points by their directory below prefix.
+	files         map[string]*series.Points
+	bufferedCount int
+	savedCount    uint64
+	partIndex     int
+}
+
+// foundPoint is a preferred value in one leaf.
+type foundPoint struct {
+	time   int64
+	value  float64
+	extent *leafExtent
+}
+
+func (s *streamSaver) saveExtents(ctx context.Context) error {
+	extents := s.stream.extents
+	slices.SortFunc(extents, func(a, b leafExtent) int {
+		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.object, b.object))
+	})
+	for index := range extents {
+		s.decidePoints(extents[index].First)
+		if s.bufferedCount >= maxBufferedPoints {
+			if err := s.saveFiles(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.readExtent(ctx, &extents[index]); err != nil {
+			return err
+		}
+	}
+	s.decidePoints(series.EndOfTime)
+	return s.saveFiles(ctx)
+}
+
+func (s *streamSaver) readExtent(ctx context.Context, extent *leafExtent) error {
+	data, err := s.objects.ReadAt(ctx, extent.object, extent.offset, extent.SizeBytes)
+	if errors.Is(err, objectstore.ErrNotFound) { // It was garbage.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read the leaves of stream %s in object %q: %w", s.stream.ID, extent.object, err)
+	}
+	for leaf := range decodeLeaves(data, extent.First, extent.Last) {
+		for _, interval := range s.stream.intervals {
+			s.addVersions(leaf.Clip(interval), extent)
+		}
+	}
+	return nil
+}
+
+func (s *streamSaver) addVersions(leaf multirun.Points, extent *leafExtent) {
+	preferred := leaf.SelectPreferred(new(series.Points))
+	for index, time := range preferred.Times {
+		s.undecided = append(s.undecided, foundPoint{time, preferred.Values[index], extent})
+	}
+	for conflict := range leaf.Conflicts {
+		for index := 1; index < len(conflict.Times); index++ {
+			s.addPoint(fmt.Sprintf("run-%s/", conflict.GetRun(index)), conflict.Times[index], conflict.Values[index])
+		}
+	}
+}
+
+// decidePoints moves the undecided points before end to the files. Of the values of one time, each journal contributes that of its
+// last flush. If those differ, nothing shows which is current, so each gets a directory of its own.
+func (s *streamSaver) decidePoints(end int64) {
+	slices.SortFunc(s.undecided, func(a, b foundPoint) int {
+		if a.time != b.time {
+			return cmp.Compare(a.time, b.time)
+		}
+		return cmp.Or(cmp.Compare(a.extent.journal, b.extent.journal), cmp.Compare(b.extent.flushNumber, a.extent.flushNumber))
+	})
+	rest := s.undecided
+	var candidates []foundPoint
+	for len(rest) > 0 && rest[0].time < end {
+		candidates, rest = append(candidates[:0], rest[0]), rest[1:]
+		newest, isAmbiguous := candidates[0], false
+		for ; len(rest) > 0 && rest[0].time == newest.time; rest = rest[1:] {
+			if rest[0].extent.journal != newest.extent.journal {
+				isAmbiguous = isAmbiguous || math.Float64bits(rest[0].value) != math.Float64bits(newest.value)
+				newest, candidates = rest[0], append(candidates, rest[0])
+			}
+		}
+		if !isAmbiguous {
+			s.addPoint("", newest.time, newest.value)
+			continue
+		}
+		for _, candidate := range candidates {
+			s.addPoint("ambiguous-"+candidate.extent.journal+"/", candidate.time, candidate.value)
+		}
+	}
+	s.undecided = append(s.undecided[:0], rest...)
+}
+
+func (s *streamSaver) addPoint(directory string, time int64, value float64) {
+	file := s.files[directory]
+	if file == nil {
+		file = new(series.Points)
+		s.files[directory] = file
+	}
+	file.Times, file.Values = append(file.Times, time), append(file.Values, value)
+	s.bufferedCount++
+}
+
+func (s *streamSaver) saveFiles(ctx context.Context) error {
+	for _, directory := range slices.Sorted(maps.Keys(s.files)) {
+		name := fmt.Sprintf("%s%s%s-%06d.parquet", s.prefix, directory, s.stream.ID, s.partIndex)
+		data, err := encodeParquet(ctx, s.stream.Stream, *s.files[directory])
+		if err == nil {
+			err = s.objects.Put(ctx, name, data)
+		}
+		if err != nil {
+			return fmt.Errorf("save the leaves of stream %s as %q: %w", s.stream.ID, name, err)
+		}
+	}
+	clear(s.files)
+	s.savedCount, s.bufferedCount, s.partIndex = s.savedCount+uint64(s.bufferedCount), 0, s.partIndex+1
+	return nil
+}
+
+// encodeParquet returns the same file as an export of points.
+func encodeParquet(ctx context.Context, stream series.Stream, points series.Points) ([]byte, error) {
+	stream.Name = cmp.Or(stream.Name, "unnamed")
+	column := table.NewColumn(stream.WithCanonicalName())
+	var file bytes.Buffer
+	writer := table.Formats["parquet"].NewWriter(&file, table.Schema{IsJoin: true, Columns: []table.Column{column}})
+	defer writer.Release()
+	err := writer.Write(ctx, series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}})
+	if err == nil {
+		err = writer.Finish()
+	}
+	return file.Bytes(), err
+}

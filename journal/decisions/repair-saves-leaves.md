@@ -1,0 +1,43 @@
+# A repair saves intact leaves, and flushes before it drops deferred writes
+
+## Intact leaves below damage
+
+**Problem.** `verify --drop-damaged` gave up all leaves below a damaged node or catalog, and garbage collection then deleted them ([the bug](../bugs/storage/damaged-catalog.md)).
+One lost object of a few kilobytes could cost a range. Second copies had made that rarer, and had not removed it.
+
+| Option | Objection |
+| --- | --- |
+| Rebuild the trees from the leaves | Leaves do not show whether they are current, so queries could return deleted or overwritten points |
+| Keep the objects, with a marker for garbage collection | A new kind of root for the collector, backups and restores, and the user still needs a reader |
+| Copy the raw leaves | About a fifth of the bytes of float64 times and values, but it needs RPCs to list, read and delete them |
+| Stream the points to the command's directory | A 0.4.0 command would skip it, and an interrupted command would leave the decision to a retry |
+| **Parquet files under `salvage/`** | Larger, and users need access to the object store |
+
+Parquet needs no new format, RPC or rule of garbage collection, which ignores names that no flush wrote. `import` and any analysis tool read the files.
+
+**Finding the leaves.** The index of an object has the stream, the times and the total length of each extent, but the lengths of its leaves were in the lost node.
+A block delimits itself except for its exceptions, which extend to its end. So `codec.ListLengths` returns each possible end, and the right one is followed by the end of the
+extent or by a block with later times. A property test splits 300 random extents with NaNs and runs.
+
+**A wrong guess.** The first version wrote the leaves in the order of their object names, so that an import would keep the newest value. Journal IDs are random, so that order holds only
+within one journal. Values on which two journals disagree now go to separate directories.
+
+**What remains.** A saved leaf has no checksum, and may have been deleted. The leaves of an object whose index is damaged too are not saved, but that object is never collected.
+Deleted points below a damaged node of the undo log, and the intact blobs of a damaged deferred list, which name no stream, are not saved.
+
+## Undo after dropped deferred writes
+
+**Problem.** A repair records what an undo must omit only in the deletions that the root has. With a damaged deferred list the range could be neither replayed nor flushed, and the repair
+also stopped waiting for a replay after 10 s. The undo of an unflushed deletion then restored 900 overwritten values ([the bug](../bugs/backup-restore/undo-restores-values-that-a-repair-exposed.md)).
+
+| Option | Objection |
+| --- | --- |
+| Store the time of the repair, and disable the undo of earlier deletions | The deletions have the clocks of earlier owners |
+| Store its journal position | A new field, so no repair before the finalization. Later deletions in the same flush would lose their undo |
+| Repair and flush in one commit | A replay takes several commits |
+| **Replace the list by placeholders** | A repair takes two commits |
+
+A placeholder is an ordinary damaged blob, so flushes defer behind it, `verify` reports it after a crash, and 0.4.0 reads it. The special case for a lost list in the undo log is deleted.
+The repair now fails instead of proceeding if the replay or the flush does not finish.
+
+Repair stays a kind of flush: it needs the same rewriting of trees, catalogs, histories and undo logs, so a separate operation would have repeated most of `flushRange`.
