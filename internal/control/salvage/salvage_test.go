@@ -50,7 +50,7 @@ func TestDecodeLeaves(t *testing.T) {
 			start += int64(len(points.Times))
 			leaf := multirun.NewOrdinary(points)
 			if random.IntN(3) == 0 {
-				leaf = multirun.NewRun(series.RunID{1}, points)
+				leaf.Runs = slices.Repeat([]series.RunID{{1}}, len(points.Times))
 			}
 			data, expected = leaf.AppendBlock(data, points), append(expected, fmt.Sprint(points.Times, points.Values))
 		}
