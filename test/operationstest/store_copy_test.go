@@ -22,7 +22,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
 	"github.com/phasordb/phasordb/test/clustertest"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (c *testCluster) flushNodes() {
@@ -247,23 +246,31 @@ func TestOpenedCopyChangesNeitherTheStoreNorTheBackupOfTheOriginal(t *testing.T)
 	writes.verify()
 }
 
-func TestObjectStoreHasAFlushWhoseNodeIsKilledBeforeItsCheckpoint(t *testing.T) {
+func TestFlushWithoutACheckpointIsRestoredFromTheJournal(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
 	writes, node := startLoad(t, c.URL()), localcluster.NodeName(0)
 	c.flushAndWaitForCheckpoint(writes)
 	checkpoints := filepath.Join(c.GetObjectDirectory(), checkpoint.Prefix)
 	require.NoError(t, os.Chmod(checkpoints, 0o550))
+	withoutFlush := c.snapshotObjects()
 	writes.waitForFrames(10)
 	c.flushNodes()
+	writes.waitForFrames(100) // A replica would have freed the flushed records by now.
 	c.Apply(c.Kill, node)
-	require.NoError(t, os.Chmod(checkpoints, 0o750))
-	flushed := c.LoadConfigStore(t.Context()).Snapshot()
-	actual := c.checkSavedFlushes(flushed)
+	for _, directory := range []string{checkpoints, filepath.Join(withoutFlush, checkpoint.Prefix)} {
+		require.NoError(t, os.Chmod(directory, 0o750))
+	}
+	require.ErrorContains(t, c.checkSavedFlushes(c.LoadConfigStore(t.Context()).Snapshot()), "lacks a committed flush")
 
+	replicas := c.ListNames(localcluster.RoleJournal)
+	c.Apply(c.Kill, replicas...)
+	copyDirectory(t, withoutFlush, c.GetObjectDirectory())
+	c.destroyCoordinators()
+	c.requireRefusedRestore("did not answer", "--replica-timeout", "200ms") // The replicas then wait for the next restore.
+	c.Apply(c.Restart, replicas...)
+	c.requireCompleteRestore()
 	c.Apply(c.Restart, node)
-	waitUntil(t, "the restarted node has saved the flush", func() bool { return c.checkSavedFlushes(flushed) == nil })
 	writes.verify()
-	expectedfailure.RequireFailure(t, actual, "lacks a committed flush")
 }
 
 func TestRestoreOfAnOutdatedObjectStoreKeepsTheNewerBackup(t *testing.T) {

@@ -39,8 +39,7 @@ func (c candidate) checkSucceeds(other candidate) error {
 // of etcd there can be none. The base is then head, the object store's checkpoint, because the journals have all later writes.
 func chooseBase(candidates []candidate, head *cluster.State) (base candidate, risks []string) {
 	base, risks = chooseByDescent(candidates)
-	mayHaveLaterFrees := func(other candidate) bool { return !head.PermitsDeletionsOf(other.state) }
-	if len(risks) == 0 || head == nil || slices.ContainsFunc(candidates, mayHaveLaterFrees) {
+	if len(risks) == 0 || head == nil || !permitsAllDeletions(head, candidates) {
 		return base, risks
 	}
 	risks = nil
@@ -53,6 +52,11 @@ func chooseBase(candidates []candidate, head *cluster.State) (base candidate, ri
 		}
 	}
 	return base, risks
+}
+
+// permitsAllDeletions relies on the checkpoint that a replica saves before it frees anything.
+func permitsAllDeletions(head *cluster.State, candidates []candidate) bool {
+	return !slices.ContainsFunc(candidates, func(other candidate) bool { return !head.PermitsDeletionsOf(other.state) })
 }
 
 // hasWritesBelow reports whether c is a disk of another history than head, with writes of an epoch that head

@@ -331,7 +331,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 		return fmt.Errorf("verify the roots of the restored state: %w", err)
 	}
 	r.ancestor = base
-	if len(rootRisks) > 0 {
+	if len(rootRisks) > 0 || !slices.Equal(verified.Ranges, base.Ranges) {
 		r.ancestor = findCommonAncestor(base, cmp.Or(r.stored, base))
 	}
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))

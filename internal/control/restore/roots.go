@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -36,7 +37,7 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	if err != nil {
 		return nil, nil, err
 	}
-	if count := revertedCount.Load(); count > 0 {
+	if count := revertedCount.Load(); count > 0 && !r.canReplayFlushes(base, stored) {
 		risks = append(risks, fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
 			count, stored.Generation, stored.Revision))
 	}
@@ -44,4 +45,10 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 		risks = append(risks, fmt.Sprintf("the object store lacks the roots of %d ranges, which stay unreadable until 'phasordb verify' repairs them", count))
 	}
 	return verified, risks, nil
+}
+
+// canReplayFlushes reports whether the journals still hold each flush of base that stored lacks, and no snapshot needs its objects.
+func (r *restorer) canReplayFlushes(base, stored *cluster.State) bool {
+	hasSameSnapshots := maps.EqualFunc(base.Snapshots, stored.Snapshots, func(a, b *cluster.Snapshot) bool { return a.ID == b.ID && a.Creator == b.Creator })
+	return hasSameSnapshots && stored.PermitsDeletionsOf(base) && permitsAllDeletions(stored, r.candidates)
 }

@@ -101,7 +101,7 @@ func TestCopyWithoutAnObjectBelowTheRootsIsRefused(t *testing.T) {
 	require.NoError(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "first-0", originalStoreURL))
 }
 
-// No location is recorded before the first start after an upgrade, or after a restore that accepted the loss of a root.
-func TestIncompleteCopyIsRefusedWithoutARecordedLocation(t *testing.T) {
+// No location is recorded before the first start after an upgrade from a release before 0.4.0.
+func TestKnownIssueIncompleteCopyWithoutALocation(t *testing.T) {
 	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "last-0"), "was accepted")
 }
