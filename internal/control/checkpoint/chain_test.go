@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // newWrittenState returns a state whose last transaction is one of writer. States of two writers have diverged.
@@ -179,4 +181,25 @@ func TestChainRefusesAStoreThatIgnoresTheCondition(t *testing.T) {
 	objects := unconditionalStore{memory.New()}
 	require.ErrorIs(t, saveOnce(t, objects, newWrittenState(1, 10)), objectstore.ErrNoConditionalPut)
 	require.Empty(t, listNames(t, objects))
+}
+
+// checkRollbackOfAFlush fails if a replica frees a flush without a checkpoint, and the chain then accepts a state that lacks it.
+func checkRollbackOfAFlush(t *testing.T, newState func(cluster.WriterID, int64) *cluster.State) error {
+	objects := memory.New()
+	require.NoError(t, saveOnce(t, objects, newState(1, 10)))
+	flushed, rolledBack := newState(1, 11), newState(2, 12)
+	flushed.Ranges[1].FlushRevision, rolledBack.Writers[1] = flushed.Revision, 10
+	require.Error(t, rolledBack.CheckSucceeds(flushed))
+	if new(cluster.ReleaseTracker).Advance(flushed) != nil && saveOnce(t, objects, rolledBack) == nil {
+		return errors.New("the records are freed, and the collector may delete the objects")
+	}
+	return nil
+}
+
+func TestRollbackOfAFlushWithoutACheckpoint(t *testing.T) {
+	require.NoError(t, checkRollbackOfAFlush(t, newWrittenState))
+}
+
+func TestKnownIssueRollbackBeforeTheFinalization(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkRollbackOfAFlush(t, newVersion4State), "may delete")
 }
