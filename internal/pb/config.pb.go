@@ -70,7 +70,7 @@ func (JournalState) EnumDescriptor() ([]byte, []int) {
 	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{0}
 }
 
-// Key "cluster". Only a restore or a finalization changes it.
+// Key "cluster". Only a restore, a migration, a finalization or its hold changes it.
 type ClusterConfig struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"` // See docs/internals/formats/versions.md.
@@ -80,9 +80,11 @@ type ClusterConfig struct {
 	// If not zero, the random ID of the restore that is replacing all other keys.
 	RestoreId uint64 `protobuf:"fixed64,5,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Random. It distinguishes restores that chose the same generation. See docs/internals/formats/checkpoint.md.
-	GenerationId  uint64 `protobuf:"fixed64,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GenerationId       uint64 `protobuf:"fixed64,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	IsFinalizationHeld bool   `protobuf:"varint,10,opt,name=is_finalization_held,json=isFinalizationHeld,proto3" json:"is_finalization_held,omitempty"` // It prevents the next automatic finalization.
+	MigratedEpochSum   uint64 `protobuf:"varint,11,opt,name=migrated_epoch_sum,json=migratedEpochSum,proto3" json:"migrated_epoch_sum,omitempty"`       // The sum of all epochs at a migration from format version 1 or 2.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -153,6 +155,20 @@ func (x *ClusterConfig) GetRestoreId() uint64 {
 func (x *ClusterConfig) GetGenerationId() uint64 {
 	if x != nil {
 		return x.GenerationId
+	}
+	return 0
+}
+
+func (x *ClusterConfig) GetIsFinalizationHeld() bool {
+	if x != nil {
+		return x.IsFinalizationHeld
+	}
+	return false
+}
+
+func (x *ClusterConfig) GetMigratedEpochSum() uint64 {
+	if x != nil {
+		return x.MigratedEpochSum
 	}
 	return 0
 }
@@ -902,7 +918,7 @@ var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xcb\x01\n" +
+	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xab\x02\n" +
 	"\rClusterConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -913,7 +929,10 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x05 \x01(\x06R\trestoreId\x12#\n" +
-	"\rgeneration_id\x18\x06 \x01(\x06R\fgenerationId\"r\n" +
+	"\rgeneration_id\x18\x06 \x01(\x06R\fgenerationId\x120\n" +
+	"\x14is_finalization_held\x18\n" +
+	" \x01(\bR\x12isFinalizationHeld\x12,\n" +
+	"\x12migrated_epoch_sum\x18\v \x01(\x04R\x10migratedEpochSum\"r\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +

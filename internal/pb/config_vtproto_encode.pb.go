@@ -47,6 +47,21 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MigratedEpochSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MigratedEpochSum))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IsFinalizationHeld {
+		i--
+		if m.IsFinalizationHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.GenerationId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GenerationId))
@@ -662,6 +677,12 @@ func (m *ClusterConfig) SizeVT() (n int) {
 	}
 	if m.GenerationId != 0 {
 		n += 9
+	}
+	if m.IsFinalizationHeld {
+		n += 2
+	}
+	if m.MigratedEpochSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MigratedEpochSum))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -407,15 +407,16 @@ type NodeStatus struct {
 	// is due, 1 while one runs, and otherwise the Unix time in nanoseconds since which one waits.
 	FlushTicket int64 `protobuf:"varint,45,opt,name=flush_ticket,json=flushTicket,proto3" json:"flush_ticket,omitempty"`
 	// The number of successful probes that read the object store, and whether the last one has failed.
-	StoreReadCount      int64                `protobuf:"varint,50,opt,name=store_read_count,json=storeReadCount,proto3" json:"store_read_count,omitempty"`
-	IsStoreReadFailing  bool                 `protobuf:"varint,51,opt,name=is_store_read_failing,json=isStoreReadFailing,proto3" json:"is_store_read_failing,omitempty"`
-	IsStoreWriteFailing bool                 `protobuf:"varint,52,opt,name=is_store_write_failing,json=isStoreWriteFailing,proto3" json:"is_store_write_failing,omitempty"` // Its flushes fail, and so has the last probe that writes one byte.
-	IsStoreThrottled    bool                 `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`            // The object store has recently asked the node for fewer requests.
-	PendingConfirmation *PendingConfirmation `protobuf:"bytes,54,opt,name=pending_confirmation,json=pendingConfirmation,proto3" json:"pending_confirmation,omitempty"`      // It is absent once the node has confirmed its object store.
-	IsFlushStalled      bool                 `protobuf:"varint,55,opt,name=is_flush_stalled,json=isFlushStalled,proto3" json:"is_flush_stalled,omitempty"`                  // flush_error reports only a lack of progress, and no failed request.
-	IsExpiryLate        bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                        // A retention is set, and the expiry clock is over a day behind the wall clocks.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	StoreReadCount       int64                `protobuf:"varint,50,opt,name=store_read_count,json=storeReadCount,proto3" json:"store_read_count,omitempty"`
+	IsStoreReadFailing   bool                 `protobuf:"varint,51,opt,name=is_store_read_failing,json=isStoreReadFailing,proto3" json:"is_store_read_failing,omitempty"`
+	IsStoreWriteFailing  bool                 `protobuf:"varint,52,opt,name=is_store_write_failing,json=isStoreWriteFailing,proto3" json:"is_store_write_failing,omitempty"`  // Its flushes fail, and so has the last probe that writes one byte.
+	IsStoreThrottled     bool                 `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`             // The object store has recently asked the node for fewer requests.
+	PendingConfirmation  *PendingConfirmation `protobuf:"bytes,54,opt,name=pending_confirmation,json=pendingConfirmation,proto3" json:"pending_confirmation,omitempty"`       // It is absent once the node has confirmed its object store.
+	IsFlushStalled       bool                 `protobuf:"varint,55,opt,name=is_flush_stalled,json=isFlushStalled,proto3" json:"is_flush_stalled,omitempty"`                   // flush_error reports only a lack of progress, and no failed request.
+	IsExpiryLate         bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                         // A retention is set, and the expiry clock is over a day behind the wall clocks.
+	UnmigratedRangeCount uint32               `protobuf:"varint,57,opt,name=unmigrated_range_count,json=unmigratedRangeCount,proto3" json:"unmigrated_range_count,omitempty"` // Its ranges whose catalog or metadata list still has one copy.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -691,6 +692,13 @@ func (x *NodeStatus) GetIsExpiryLate() bool {
 		return x.IsExpiryLate
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUnmigratedRangeCount() uint32 {
+	if x != nil {
+		return x.UnmigratedRangeCount
+	}
+	return 0
 }
 
 type PendingConfirmation struct {
@@ -1088,7 +1096,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x12.\n" +
 	"\x13own_id_fingerprints\x18\x03 \x03(\x06R\x11ownIdFingerprints\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xef\f\n" +
+	"\x14GetNodeStatusRequest\"\xa5\r\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1128,7 +1136,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12is_store_throttled\x185 \x01(\bR\x10isStoreThrottled\x12S\n" +
 	"\x14pending_confirmation\x186 \x01(\v2 .phasordb.v1.PendingConfirmationR\x13pendingConfirmation\x12(\n" +
 	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalled\x12$\n" +
-	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLateB\x1b\n" +
+	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLate\x124\n" +
+	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCountB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x84\x01\n" +
 	"\x13PendingConfirmation\x12!\n" +
