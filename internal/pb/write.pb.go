@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -95,8 +96,7 @@ type WriteHello struct {
 	// continue, or `generation` to begin a new count. With zero, the node sends
 	// no `accepted_count`.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	// The client numbers its mutations if the first response has `committed_sequence`.
-	// It also understands `failed_number`, `fails_audited_mutations` and `is_receiving`.
+	// The client numbers its mutations. It is false only before release 0.4.0, and the node then sends a retryable refusal.
 	NumbersMutations bool `protobuf:"varint,4,opt,name=numbers_mutations,json=numbersMutations,proto3" json:"numbers_mutations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -21,7 +21,7 @@ func (stalledAuthorizer) WaitUntilRecorded(context.Context) error {
 func TestRefusedDeletionIsNotJournaledAndBlocksNoWrite(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		f.authorizer = stalledAuthorizer{ingest.Unrestricted}
-		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 1, FirstGeneration: 1, NumbersMutations: true}, 1)
+		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 1, FirstGeneration: 1}, 1)
 		p.writePoint(1)
 		p.deleteStream()
 		require.True(t, p.lastResponse.Load().FailsAuditedMutations)
@@ -43,7 +43,7 @@ func (slowAuthorizer) WaitUntilRecorded(ctx context.Context) error {
 func TestStoppingNodeLeavesADeletionToItsRetry(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		f.authorizer = slowAuthorizer{ingest.Unrestricted}
-		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 1, FirstGeneration: 1, NumbersMutations: true}, 1)
+		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 1, FirstGeneration: 1}, 1)
 		p.deleteStream()
 		f.stop()
 		<-p.ctx.Done()

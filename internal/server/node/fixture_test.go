@@ -177,6 +177,7 @@ func (f *fixture) connectWithHello(hello *pb.WriteHello, epoch uint64) *producer
 		defer p.Close()
 		f.node.ServeWrites(f.t.Context(), p.fakeStream, f.authorizer)
 	}()
+	hello.NumbersMutations = true
 	p.input <- hello
 	column := &pb.Column{Stream: pb.NewStream(testStream), Epoch: epoch}
 	p.input <- &pb.WriteRequest{Layouts: []*pb.Layout{{Id: 1, Columns: []*pb.Column{column}}}}

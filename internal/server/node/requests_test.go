@@ -29,7 +29,7 @@ func getNextMutation(mark *pb.RequestMark) *pb.RequestMark {
 
 // startRequests sends one point for each of marks through a new gateway. attempt is nil unless that has release 0.4.0.
 func (f *fixture) startRequests(timestamp int64, attempt *pb.WriteAttempt, marks ...*pb.RequestMark) *producer {
-	hello := &pb.WriteHello{Producer: uint64(timestamp), Generation: 1, FirstGeneration: 1, NumbersMutations: true}
+	hello := &pb.WriteHello{Producer: uint64(timestamp), Generation: 1, FirstGeneration: 1}
 	p, request := f.connectWithHello(hello, f.getRange().Epoch), new(pb.WriteRequest)
 	for index, mark := range marks {
 		mutation := journaltest.MakeConstantPoints([]int64{timestamp}, 1)

@@ -15,7 +15,7 @@ import (
 // writeNumberedPoint returns the last response to a new connection that writes one point.
 func (f *fixture) writeNumberedPoint(producerID, number uint64, resend *pb.Resend, timestamp int64) *pb.WriteResponse {
 	generation := uint64(timestamp)
-	hello := &pb.WriteHello{Producer: producerID, Generation: generation, FirstGeneration: generation, NumbersMutations: true}
+	hello := &pb.WriteHello{Producer: producerID, Generation: generation, FirstGeneration: generation}
 	p := f.connectWithHello(hello, f.getRange().Epoch)
 	mutation := journaltest.MakeConstantPoints([]int64{timestamp}, 1)
 	mutation.Layout, mutation.Number, mutation.Resend = 1, number, resend
@@ -91,7 +91,7 @@ func TestOneOfManyProducersResendsAfterALongOutageAndAMove(t *testing.T) {
 func TestResendAfterTheLastFlushNeedsNoObjectStore(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		f.writeNumberedPoint(1, 5, nil, 1)
-		connected := f.connectWithHello(&pb.WriteHello{Producer: 2, Generation: 1, FirstGeneration: 1, NumbersMutations: true}, 1)
+		connected := f.connectWithHello(&pb.WriteHello{Producer: 2, Generation: 1, FirstGeneration: 1}, 1)
 		f.flushAndTransfer()
 		f.refusesReads.Store(true)
 		resend := &pb.Resend{Epoch: 1, CommittedSequence: connected.lastResponse.Load().GetCommittedSequence()}

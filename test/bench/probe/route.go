@@ -40,7 +40,7 @@ func Connect(ctx context.Context, dialer *transport.Dialer, address string) (*tr
 	if err != nil {
 		return nil, err
 	}
-	conn.Send(&pb.WriteHello{Producer: rand.Uint64(), Generation: 1})
+	conn.Send(&pb.WriteHello{Producer: rand.Uint64(), Generation: 1, NumbersMutations: true})
 	if err := awaitDurable(conn, 0); err != nil {
 		conn.Close()
 		return nil, err

@@ -25,11 +25,11 @@ type mutationCounter struct {
 }
 
 // attachStream sends the first response of a session.
-func (c *mutationCounter) attachStream(stream transport.Stream, generation uint64, intervalMs uint32, committedSequence *uint64) {
+func (c *mutationCounter) attachStream(stream transport.Stream, generation uint64, intervalMs uint32, committedSequence uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stream = stream
-	handshakeResponse := &pb.WriteResponse{DurableCount: c.durableCount, RequestIntervalMs: intervalMs, CommittedSequence: committedSequence}
+	handshakeResponse := &pb.WriteResponse{DurableCount: c.durableCount, RequestIntervalMs: intervalMs, CommittedSequence: &committedSequence}
 	if generation != c.firstGeneration {
 		handshakeResponse.AcceptedCount = new(c.acceptedCount)
 	}

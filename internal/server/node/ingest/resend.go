@@ -221,8 +221,6 @@ func (s *Server) announceSequence(sequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, producer := range slices.Sorted(maps.Keys(s.sessions)) {
-		if receiver := s.sessions[producer]; receiver.numbersMutations {
-			receiver.stream.Send(&pb.WriteResponse{CommittedSequence: &sequence, RequestIntervalMs: s.activity.intervalMs.Load()})
-		}
+		s.sessions[producer].stream.Send(&pb.WriteResponse{CommittedSequence: &sequence, RequestIntervalMs: s.activity.intervalMs.Load()})
 	}
 }

@@ -15,6 +15,7 @@ package ingest
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
@@ -74,6 +76,8 @@ type Server struct {
 	// sessions holds the running session of each producer.
 	sessions    map[uint64]*session
 	generations generationTable
+	// nextOutdatedLogTime limits the warnings about outdated clients, which reconnect at once.
+	nextOutdatedLogTime time.Time
 }
 
 // NewServer returns a server without sessions.
@@ -90,6 +94,10 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream, authorizer 
 	if err := stream.Receive(&hello); err != nil {
 		return
 	}
+	if !hello.NumbersMutations {
+		s.refuseOutdatedClient(ctx, stream)
+		return
+	}
 	started := s.newSession(stream, &hello, authorizer)
 	isNewest := s.registerSession(&hello, started)
 	if !isNewest {
@@ -97,6 +105,18 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream, authorizer 
 	}
 	defer s.unregisterSession(hello.Producer, started)
 	started.run(ctx)
+}
+
+// refuseOutdatedClient also logs the client, which shows the refusal only if it has a timeout.
+func (s *Server) refuseOutdatedClient(ctx context.Context, stream transport.Stream) {
+	stream.Send(&pb.WriteResponse{Refusal: pb.NewError(series.ErrOutdatedClient)})
+	defer stream.DiscardInput(refusalTimeout)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := s.dependencies.Scheduler.Now(); now.After(s.nextOutdatedLogTime) {
+		s.nextOutdatedLogTime = now.Add(time.Minute)
+		slog.Warn("refusing the writes of a client that is older than release 0.4.0; upgrade it", "address", security.GetCaller(ctx).Address)
+	}
 }
 
 // registerSession ends the producer's older session, which a paused forwarder may still hold open, and answers the handshake of added.
@@ -113,11 +133,7 @@ func (s *Server) registerSession(hello *pb.WriteHello, added *session) (isNewest
 	}
 	s.sessions[hello.Producer] = added
 	s.activity.recordActivity(s.dependencies.Scheduler.Now(), &added.activity)
-	var committedSequence *uint64
-	if hello.NumbersMutations {
-		committedSequence = new(s.frozenSequence.Load())
-	}
-	added.counter.attachStream(added.stream, added.generation, s.activity.intervalMs.Load(), committedSequence)
+	added.counter.attachStream(added.stream, added.generation, s.activity.intervalMs.Load(), s.frozenSequence.Load())
 	return true
 }
 

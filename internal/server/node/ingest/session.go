@@ -47,8 +47,6 @@ type session struct {
 	counter    *mutationCounter
 	// canResume means that the producer continues on this connection after a refusal of ranges or for lack of space.
 	canResume bool
-	// numbersMutations means that it also understands the responses that WriteHello lists.
-	numbersMutations bool
 	// isDiscarding is set from such a refusal until the producer has read it.
 	isDiscarding bool
 
@@ -106,16 +104,14 @@ func (s *Server) newSession(stream transport.Stream, hello *pb.WriteHello, autho
 		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer},
 		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{}, authorizer: authorizer,
 		layoutMemory: s.layoutMemory, layoutAccount: layoutAccount{endSession: stream.Close}, activityMeter: &s.activity,
-		numbersMutations: hello.NumbersMutations, describeStreams: dependencies.DescribeStreams,
+		describeStreams: dependencies.DescribeStreams,
 	}
 }
 
 // run handles the requests of the producer.
 func (s *session) run(ctx context.Context) {
 	s.sequencer.addSource(s.source)
-	if s.numbersMutations {
-		transport.ObserveSlowFrames(s.stream, s.reportReceiving)
-	}
+	transport.ObserveSlowFrames(s.stream, s.reportReceiving)
 	err := transport.ReceiveEach(s.stream, func(request *pb.WriteRequest, mayBlock bool) error {
 		return s.receiveRequest(ctx, request, mayBlock)
 	})
@@ -156,13 +152,10 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 	}
 	_, isAttemptRefused := errors.AsType[*staleStampError](err)
 	_, isFailed := errors.AsType[*failedMutationError](err)
+	_, isUnaudited := errors.AsType[*auditError](err)
 	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
 		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.
-	} else if _, isUnaudited := errors.AsType[*auditError](err); isUnaudited {
-		if !s.numbersMutations {
-			s.scheduler.Sleep(ctx, admissionTimeout) // The producer resends the refused mutation at once.
-		}
-	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused && !isFailed {
+	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused && !isFailed && !isUnaudited {
 		return err
 	}
 	s.sendResumableRefusal(err)
