@@ -20,7 +20,7 @@ func (c *Cluster) addCoordinators() {
 	c.Etcd = memetcd.NewCluster(c.loop, etcdAddresses)
 	c.Etcd.SkipRevisions(c.Settings.SkippedRevisionCount)
 	if c.Settings.StartsAtVersion2 {
-		c.createVersion2Cluster()
+		c.createUnfinalizedCluster()
 	}
 	for index, address := range etcdAddresses {
 		host := c.addHost(fmt.Sprint("coordinator", index))

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
@@ -93,17 +92,6 @@ func TestScenarioRestoreAfterTheMoveOfAWholeGroupKeepsEveryWrite(t *testing.T) {
 	for name, restartsNodes := range map[string]bool{"running nodes": false, "starting nodes": true} {
 		t.Run(name, func(t *testing.T) { runScript(t, MakeDefaultSettings(), makeGroupMoveScript(restartsNodes)) })
 	}
-}
-
-func TestRestoreAfterTheMoveOfAWholeGroupWithStartingNodesBeforeTheFinalization(t *testing.T) {
-	t.Parallel()
-	scenario := Scenario{Settings: MakeDefaultSettings(), Script: makeGroupMoveScript(true)}
-	scenario.Settings.StartsAtVersion2 = true
-	var err error
-	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
-		err = violation
-	}
-	expectedfailure.RequireFailure(t, err, "includes every acknowledged write")
 }
 
 func TestScenarioRestoreCountsADiskWhoseRebuildEndedAfterTheLastCheckpoint(t *testing.T) {

@@ -3,10 +3,17 @@
 package simulation
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/journal/diskid"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -55,4 +62,65 @@ func TestScenarioTakeoverWaitsWithALostDiskAndACopyFromAnEarlierStart(t *testing
 func TestScenarioTakeoverWaitsWithALostDiskAndACopyFromTheLastStart(t *testing.T) {
 	t.Parallel()
 	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) { revertAndEmptyDisks(c, false) }), checkEnd)
+}
+
+// readDurableState returns all that outlasts a crash of every server: the replicas' files, the objects and the config store.
+func readDurableState(t *testing.T, c *Cluster) map[string][]byte {
+	state := map[string][]byte{"config store": configstore.EncodeCheckpoint(c.GetState())}
+	for _, r := range c.Replicas {
+		directory, err := r.disk.Clone().Open()
+		require.NoError(t, err)
+		files, err := directory.List()
+		require.NoError(t, err)
+		for _, name := range files {
+			state[r.Name+"/"+name], err = vfs.ReadFile(directory, name)
+			require.NoError(t, err)
+		}
+	}
+	for object, err := range c.Bucket.Objects.List(t.Context(), "") {
+		require.NoError(t, err)
+		state[object.Name], err = c.Bucket.Objects.ReadAt(t.Context(), object.Name, 0, int(object.Size))
+		require.NoError(t, err)
+	}
+	return state
+}
+
+// Two histories leave the same bytes. In one, a single disk fails, so the takeover must end. In the other, a second
+// disk returns as a copy, so that takeover loses writes. See journal/decisions/reverted-majority.md.
+func TestLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk(t *testing.T) {
+	t.Parallel()
+	runHistory := func(writesAfterCopy bool) (state map[string][]byte, violation error) {
+		violation = findViolation(func(c *Cluster) {
+			copied, emptied, lagging := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+			c.Sleep(time.Second)
+			c.workload.isIngestStopped = true
+			c.Sleep(time.Second)
+			lagging.Crash(15 * time.Second)
+			c.Sleep(12 * time.Second)
+			failObjectStore(c, time.Second)
+			copied.oldDisk, c.workload.isIngestStopped = copied.disk.Clone(), !writesAfterCopy
+			previousCount := c.counts["acknowledged writes"]
+			c.Sleep(100 * time.Millisecond)
+			require.Equal(t, writesAfterCopy, c.counts["acknowledged writes"] > previousCount)
+			for _, node := range c.Nodes {
+				node.Crash(time.Second)
+			}
+			copied.Crash(time.Second)
+			emptied.Crash(time.Second)
+			if emptied.EmptyDisk(); writesAfterCopy {
+				copied.revertDisk()
+			}
+			state, c.workload.isIngestStopped = readDurableState(t, c), false
+			c.Sleep(8 * time.Second)
+		})
+		return state, violation
+	}
+	expected, violation := runHistory(false)
+	require.NoError(t, violation)
+	actual, violation := runHistory(true)
+	require.ErrorContains(t, violation, checkEnd)
+	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)))
+	for name := range expected {
+		require.True(t, bytes.Equal(expected[name], actual[name]), "the histories differ in %s", name)
+	}
 }

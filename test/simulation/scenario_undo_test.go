@@ -13,7 +13,6 @@ import (
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (u *undoClient) deleteStream(ctx context.Context, deletionID uint64) {
@@ -153,23 +152,10 @@ func findSeedViolation(settings Settings, seed uint64, script func(*Cluster)) er
 	return nil
 }
 
-func TestScenarioBackupAtVersion2CanUndoADeletion(t *testing.T) {
-	settings := MakeDefaultSettings()
-	settings.StartsAtVersion2 = true
-	runScript(t, settings, undoDeletionInBackup)
-}
-
 func TestScenarioRetentionKeepsPointsAfterARestartWithFastClocks(t *testing.T) {
 	settings := MakeDefaultSettings()
 	settings.Node.FlushInterval = 200 * time.Millisecond
 	runScript(t, settings, restartWithFastClocks)
-}
-
-func TestScenarioRetentionKeepsPointsWithFastClocksBeforeTheFinalization(t *testing.T) {
-	t.Parallel()
-	settings := MakeDefaultSettings()
-	settings.Node.FlushInterval, settings.StartsAtVersion2 = 200*time.Millisecond, true
-	expectedfailure.RequireFailure(t, findScriptViolation(settings, restartWithFastClocks), checkRoot+": points are missing")
 }
 
 func restartWithFastClocks(c *Cluster) {

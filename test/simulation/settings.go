@@ -20,7 +20,7 @@ type Settings struct {
 	RangeCount       int
 	// SkippedRevisionCount makes etcd look old, so that a restored one has lower revisions for the rest of the run.
 	SkippedRevisionCount int
-	// StartsAtVersion2 creates the cluster at format version 2, as if it awaited the finalization of an upgrade.
+	// StartsAtVersion2 creates the cluster at the oldest served format version, as if it awaited the finalization of an upgrade.
 	StartsAtVersion2 bool
 
 	// Each of ProducerCount producers submits a write about every WriteInterval,

@@ -8,7 +8,7 @@ import (
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
-func (c *Cluster) createVersion2Cluster() {
+func (c *Cluster) createUnfinalizedCluster() {
 	config := &pb.ClusterConfig{
 		FormatVersion: uint32(cluster.OldestServedFormatVersion), Id: c.random.Uint64(), RangeCount: uint32(c.Settings.RangeCount),
 	}
