@@ -19,6 +19,7 @@ import (
 
 var (
 	releasedBinary = flag.String("released-binary", "", "the absolute path of the phasordb that writes a new fixture")
+	creatingBinary = flag.String("creating-binary", "", "an earlier phasordb that creates the cluster, which is then never finalized")
 	fixtureName    = flag.String("fixture-name", "", "the version of -released-binary, which names the new fixture")
 )
 
@@ -38,6 +39,14 @@ func TestGenerateFixture(t *testing.T) {
 		History: &history{Snapshots: map[string]dataset{}, Undone: dataset{}},
 	}
 	dataDirectory, outputDirectory := t.TempDir(), t.TempDir()
+
+	if *creatingBinary != "" {
+		config := localcluster.Config{
+			Binary: *creatingBinary, DataDirectory: dataDirectory, NodeCount: nodeCount, RangeCount: rangeCount,
+			CommandPrefix: clustertest.GetUnprivilegedPrefix(),
+		}
+		require.NoError(t, clustertest.Start(t, config).Stop())
+	}
 
 	// Rounds 0 and 1 are in the trees.
 	c := startReleasedCluster(t, dataDirectory, "300ms")

@@ -89,7 +89,7 @@ func (c *testCluster) requireEqualDatasets(expected, actual dataset) {
 	require.ElementsMatch(c.t, slices.Collect(maps.Keys(expected)), slices.Collect(maps.Keys(actual)), "stream IDs")
 	for id, expectedStream := range expected {
 		actualStream := actual[id]
-		require.Equal(c.t, expectedStream.Name, actualStream.Name)
+		require.Equal(c.t, series.Stream{ID: id, Name: expectedStream.Name}.WithCanonicalName().Name, actualStream.Name)
 		if !maps.Equal(actualStream.Tags, expectedStream.Tags) {
 			c.t.Fatalf("%q has tags=%v, expected %v", actualStream.Name, actualStream.Tags, expectedStream.Tags)
 		}

@@ -12,10 +12,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
@@ -125,4 +131,36 @@ func (c *fixtureCluster) requireStoredData() {
 	require.NoError(c.t, err)
 	require.Empty(c.t, verification.Damages)
 	c.requireHistory()
+	c.requireMigrated(connection)
+}
+
+// getFormatVersion returns that of the fixture.
+func (c *fixtureCluster) getFormatVersion() cluster.FormatVersion {
+	var config pb.ClusterConfig
+	require.NoError(c.t, config.UnmarshalVT(c.manifest.ConfigStore[clusterKey]))
+	return cluster.FormatVersion(config.FormatVersion)
+}
+
+// requireMigrated requires the second copy of every catalog, and that only the cursors by tag of an old version have expired.
+func (c *fixtureCluster) requireMigrated(connection *client.Client) {
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		status, err := connection.Status(c.t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, max(c.getFormatVersion(), cluster.OldestServedFormatVersion), status.FormatVersion)
+		require.Empty(t, status.Problems)
+	}, waitTimeout, pollInterval)
+	path := filepath.Join(c.t.TempDir(), backupFileName)
+	c.requireCommandSucceeds("backup", path)
+	encoded, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	state, err := configstore.DecodeCheckpoint(encoded)
+	require.NoError(c.t, err)
+	require.False(c.t, slices.ContainsFunc(state.ListRoots(), tree.LacksSecondCopies))
+	require.Equal(c.t, c.getFormatVersion() < cluster.FormatVersion3, state.Upgrade.MigratedEpochSum > 0)
+
+	if c.getFormatVersion() == cluster.FormatVersion2 {
+		options := client.SubscribeOptions{Cursor: c.manifest.History.Cursor, Filter: series.StreamFilter{Tags: map[string]string{"unit": "Hz"}}}
+		_, err := connection.Subscribe(c.newTimeoutContext(), options)
+		require.ErrorContains(c.t, err, "precedes the migration")
+	}
 }
