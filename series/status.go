@@ -18,6 +18,8 @@ type ClusterStatus struct {
 	FormatVersion int `json:"format_version"`
 	// FinalizationPending is true if the reporting node supports a higher FormatVersion. It is not a problem.
 	FinalizationPending bool `json:"finalization_pending"`
+	// FinalizationHeld is true if an operator has put the automatic finalization on hold.
+	FinalizationHeld bool `json:"finalization_held"`
 	// Retention is the age in nanoseconds at which points are deleted, or 0 if they are kept.
 	Retention int64 `json:"retention"`
 	// UndoPeriod is the time in nanoseconds for which a deletion can be undone.

@@ -20,6 +20,8 @@ const versionPollInterval = 250 * time.Millisecond
 
 type finalizeCommand struct {
 	configStoreFlags
+	Hold              bool          `xor:"hold" help:"Do not finalize, and keep the cluster from finalizing by itself, so that a rollback stays possible."`
+	Resume            bool          `xor:"hold" help:"Do not finalize, but end the hold."`
 	IgnoreUnreachable bool          `help:"Proceed although some servers do not report their version. Those that are older will stop."`
 	Wait              time.Duration `default:"10s" help:"How long to wait until every server reports a sufficient version."`
 }
@@ -30,6 +32,9 @@ func (c *finalizeCommand) Run(ctx context.Context) error {
 		defer cancel()
 		if err := store.Load(ctx); err != nil {
 			return err
+		}
+		if c.Hold || c.Resume {
+			return c.changeHold(ctx, store)
 		}
 		previous := store.Snapshot().FormatVersion
 		if previous == cluster.NewestFormatVersion {
@@ -46,6 +51,21 @@ func (c *finalizeCommand) Run(ctx context.Context) error {
 			previous, cluster.NewestFormatVersion)
 		return nil
 	})
+}
+
+func (c *finalizeCommand) changeHold(ctx context.Context, store *configstore.Store) error {
+	if err := store.HoldFinalization(ctx, c.Hold); err != nil {
+		return fmt.Errorf("the outcome is unknown, so run the command again: %w", err)
+	}
+	switch version := store.Snapshot().FormatVersion; {
+	case c.Resume:
+		fmt.Println("The cluster finalizes an upgrade by itself.")
+	case version == cluster.NewestFormatVersion:
+		fmt.Printf("The cluster already has format version %d, so the hold applies to the next upgrade.\n", version)
+	default:
+		fmt.Printf("The finalization is on hold, and the cluster keeps format version %d.\n", version)
+	}
+	return nil
 }
 
 // waitForServers polls, because the lease of a stopped coordinator remains for a few seconds.
@@ -79,7 +99,7 @@ func (c *finalizeCommand) checkBlockers(blockers clusterstatus.FinalizationBlock
 	case len(blockers.Outdated) > 0:
 		return fmt.Errorf("upgrade these servers first:\n  %s", strings.Join(blockers.Outdated, "\n  "))
 	case len(blockers.Unreachable) > 0 && !c.IgnoreUnreachable:
-		return fmt.Errorf("start these servers, or pass --ignore-unreachable if the cluster can run without them:\n  %s",
+		return fmt.Errorf("these servers do not report their version; start them, or pass --ignore-unreachable if the cluster can run without them:\n  %s",
 			strings.Join(blockers.Unreachable, "\n  "))
 	default:
 		return nil

@@ -90,6 +90,7 @@ type State struct {
 	// It is random, or zero if no restore has set it. The restore of an earlier release keeps that of its base.
 	GenerationID  uint64
 	FormatVersion FormatVersion
+	Upgrade       Upgrade
 	Settings      Settings
 	Ranges        []*Range
 	Journals      map[JournalID]*Journal

@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
@@ -107,7 +106,7 @@ func (u *nameUpgrade) importColumn(binary, prefix string, second int, timeout ti
 
 func TestNamesAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
-	built := buildRelease(t, release{"a3b81f07", cluster.FormatVersion4, "a3b81f07"})
+	built := buildRelease(t, latestRelease)
 	clustertest.ReserveCPUs(t, 4)
 	u := &nameUpgrade{t: t, oldBinary: built.server, binaryLink: filepath.Join(t.TempDir(), "phasordb"), formerNames: []string{"old::a", "old@" + uuid.NewString()}}
 	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))

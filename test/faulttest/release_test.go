@@ -13,12 +13,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
-	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
@@ -26,22 +26,14 @@ import (
 type release struct {
 	commit        string
 	formatVersion cluster.FormatVersion
-	// version is its name in the status.
-	version string
 }
 
 var (
-	firstRelease  = release{"89c00c8", cluster.FormatVersion1, series.FirstRelease}
-	secondRelease = release{"f6df7a1", cluster.FormatVersion2, "f6df7a1"}
-	latestRelease = release{"8e01133", cluster.FormatVersion3, "8e01133"}
+	firstRelease  = release{"89c00c8", cluster.FormatVersion1}
+	secondRelease = release{"f6df7a1", cluster.FormatVersion2}
+	thirdRelease  = release{"8e01133", cluster.FormatVersion3}
+	latestRelease = release{"a3b81f07", cluster.FormatVersion4}
 )
-
-func runOnEachRelease(t *testing.T, test func(*testing.T, release)) {
-	t.Parallel()
-	for _, released := range []release{firstRelease, secondRelease, latestRelease} {
-		t.Run(released.commit, func(t *testing.T) { test(t, released) })
-	}
-}
 
 // executables has the paths of the programs of a release.
 type executables struct{ server, client string }
@@ -93,11 +85,14 @@ type releasedClient struct {
 	logPath  string
 }
 
-func (s *scenario) startReleasedClient(binary string) *releasedClient {
-	logFile, err := os.Create(filepath.Join(s.cluster.Directory, localcluster.LogDirectoryName, "released-client.log"))
+// releasedPrefix is that of the streams of a scenario's first released client.
+const releasedPrefix = "released"
+
+func (s *scenario) startReleasedClient(binary, prefix string, retryTimeout time.Duration) *releasedClient {
+	logFile, err := os.Create(filepath.Join(s.cluster.Directory, localcluster.LogDirectoryName, prefix+"-client.log"))
 	s.require(err)
 	defer logFile.Close()
-	command := exec.CommandContext(s.t.Context(), binary, s.cluster.URL())
+	command := exec.CommandContext(s.t.Context(), binary, s.cluster.URL(), prefix, retryTimeout.String())
 	command.Stdout, command.Stderr = logFile, logFile
 	input, err := command.StdinPipe()
 	s.require(err)
@@ -105,22 +100,28 @@ func (s *scenario) startReleasedClient(binary string) *releasedClient {
 	return &releasedClient{scenario: s, command: command, input: input, logPath: logFile.Name()}
 }
 
-func (c *releasedClient) countRounds() int {
+func (c *releasedClient) countOutput(text string) int {
 	content, err := os.ReadFile(c.logPath)
 	c.scenario.require(err)
-	return bytes.Count(content, []byte("round "))
+	return bytes.Count(content, []byte(text))
+}
+
+func (c *releasedClient) countRounds() int { return c.countOutput("round ") }
+
+func (c *releasedClient) waitForOutput(text string, expectedCount int) {
+	c.scenario.t.Helper()
+	c.scenario.waitUntil(recoveryTimeout, func(context.Context) error {
+		if actual := c.countOutput(text); actual < expectedCount {
+			return fmt.Errorf("the released client has printed %q %d times, expected %d", text, actual, expectedCount)
+		}
+		return nil
+	})
 }
 
 // waitForRound returns when the client has completed a round that began after the call.
 func (c *releasedClient) waitForRound() {
 	c.scenario.t.Helper()
-	expected := c.countRounds() + 2
-	c.scenario.waitUntil(recoveryTimeout, func(context.Context) error {
-		if actual := c.countRounds(); actual < expected {
-			return fmt.Errorf("the released client has completed %d rounds, expected %d", actual, expected)
-		}
-		return nil
-	})
+	c.waitForOutput("round ", c.countRounds()+2)
 }
 
 // finish requires that the client had no error and no wrong answer.

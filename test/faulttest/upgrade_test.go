@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ import (
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
-// upgradeScenario is a cluster that the release has created, with the load of both clients.
+// upgradeScenario is a cluster that a release has created.
 type upgradeScenario struct {
 	*scenario
 	oldBinary, newBinary string
@@ -28,17 +29,18 @@ type upgradeScenario struct {
 	oldClient  *releasedClient
 }
 
-func startUpgradeScenario(t *testing.T, released release, flushArgument string) *upgradeScenario {
+// startReleasedCluster starts the load of the released client. The servers get the variables of environment.
+func startReleasedCluster(t *testing.T, released release, flushArgument string, environment ...string) *upgradeScenario {
 	newBinary := clustertest.Binary(t)
 	built := buildRelease(t, released)
 	u := &upgradeScenario{oldBinary: built.server, newBinary: newBinary, binaryLink: filepath.Join(t.TempDir(), "phasordb")}
 	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))
 	config := makeConfig(flushArgument)
-	config.Binary, config.NodeCount = u.binaryLink, 3
+	config.Binary, config.NodeCount, config.CommandPrefix = u.binaryLink, 3, append([]string{"env"}, environment...)
 	config.OmitsLocations = released == firstRelease
-	u.scenario = startScenario(t, config)
+	u.scenario = startCluster(t, config)
 	u.cluster.Binary = newBinary // Commands must not follow binaryLink.
-	u.oldClient = u.startReleasedClient(built.client)
+	u.oldClient = u.startReleasedClient(built.client, releasedPrefix, 0)
 	u.oldClient.waitForRound()
 	return u
 }
@@ -135,7 +137,7 @@ func (u *upgradeScenario) waitForVersions(expected cluster.FormatVersion) {
 			return err
 		}
 		isPending := expected < cluster.NewestFormatVersion
-		isOld := func(coordinator series.CoordinatorStatus) bool { return coordinator.Version == series.FirstRelease }
+		isOld := func(coordinator series.CoordinatorStatus) bool { return coordinator.Version == latestRelease.commit }
 		if !status.Healthy || status.FormatVersion != int(expected) || status.FinalizationPending != isPending ||
 			len(status.Coordinators) != 3 || slices.ContainsFunc(status.Coordinators, isOld) {
 			return fmt.Errorf("the status is %+v, expected upgraded, healthy servers and format version %d", status, expected)
@@ -173,40 +175,51 @@ func (u *upgradeScenario) restoreConfigStore() {
 	u.waitForService()
 }
 
-func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
-	t.Parallel()
-	for _, released := range []release{secondRelease, latestRelease} {
-		t.Run(released.commit, func(t *testing.T) { testRollingUpgrade(t, released) })
-	}
+// requireFormatVersion reads the config store, and not a mirror.
+func (u *upgradeScenario) requireFormatVersion(expected cluster.FormatVersion) {
+	u.t.Helper()
+	state, err := u.config.ReadState(u.t.Context())
+	u.require(err)
+	require.Equal(u.t, expected, state.FormatVersion)
 }
 
-func testRollingUpgrade(t *testing.T, released release) {
-	u := startUpgradeScenario(t, released, frequentFlushes)
+func (u *upgradeScenario) requireFinalizeOutput(expected string, arguments ...string) {
+	u.t.Helper()
+	output, err := u.runFinalize(arguments...)
+	u.require(err)
+	require.Contains(u.t, output, expected)
+}
+
+func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
+	const finalizationDelay = time.Second
+	u := startReleasedCluster(t, latestRelease, frequentFlushes, fmt.Sprint("PHASORDB_FINALIZATION_DELAY=", finalizationDelay))
+	u.startLoad()
+	u.requireFinalizeOutput("is on hold", "--hold")
 	first, second, third := listServersAt(0), listServersAt(1), listServersAt(2)
 	u.restartInTurn(u.newBinary, first...)
 	u.injectFaults(u.newBinary, first...)
 	u.injectFaults(u.oldBinary, second...)
 	u.restartInTurn(u.newBinary, slices.Concat(second, third)...)
-	u.waitForVersions(released.formatVersion)
+	u.waitForVersions(latestRelease.formatVersion)
+	time.Sleep(3 * finalizationDelay)
+	u.requireFormatVersion(latestRelease.formatVersion)
 
 	u.restartInTurn(u.oldBinary, u.cluster.ListNames()...)
 	u.waitForService()
+	u.requireFinalizeOutput("by itself", "--resume")
 
 	u.restartInTurn(u.newBinary, slices.Concat(third, second)...)
 	coordinatorAddress := u.cluster.GetProcess(first[0]).Address()
 	for _, address := range []string{coordinatorAddress, u.cluster.GetProcess(replica0).Address(), u.cluster.GetProcess(node0).Address()} {
-		u.requireRefusal(address+" runs the version "+released.version, "--ignore-unreachable")
+		u.requireRefusal(address+" runs the version "+latestRelease.commit, "--ignore-unreachable")
 	}
-	u.restartInTurn(u.newBinary, first...)
-	u.waitForVersions(released.formatVersion)
+	u.restartInTurn(u.newBinary, first[:2]...)
+	time.Sleep(3 * finalizationDelay)
+	u.requireFormatVersion(latestRelease.formatVersion)
 
-	raised := fmt.Sprintf("Raised the format version from %d", released.formatVersion)
-	for _, expected := range []string{raised, "already has format version"} {
-		output, err := u.runFinalize()
-		u.require(err)
-		require.Contains(t, output, expected)
-	}
+	u.restartInTurn(u.newBinary, first[2])
 	u.waitForVersions(cluster.NewestFormatVersion)
+	u.requireFinalizeOutput("already has format version")
 	u.waitUntil(recoveryTimeout, u.flushNodes)
 	for _, name := range u.cluster.ListNames() {
 		require.False(t, u.hasLogged(name, "the config store was replaced"), "%s took the finalization for a restore", name)
@@ -226,16 +239,9 @@ func testRollingUpgrade(t *testing.T, released release) {
 
 // After a crash of every server, the unflushed writes and the config store exist only on disks that the other binary wrote.
 func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *testing.T) {
-	runOnEachRelease(t, testRecoveryByEachBinary)
-}
-
-func testRecoveryByEachBinary(t *testing.T, released release) {
-	u := startUpgradeScenario(t, released, noFlushes)
+	u := startReleasedCluster(t, latestRelease, noFlushes)
+	u.startLoad()
 	initial := u.config.Snapshot()
-	if released == firstRelease {
-		// The first start of the new binary migrates the cluster, so a rollback ends at the second release.
-		u.oldBinary = buildRelease(t, secondRelease).server
-	}
 	for _, binary := range []string{u.newBinary, u.oldBinary, u.newBinary} {
 		u.kill(u.cluster.ListNames()...)
 		for _, name := range u.cluster.ListNames() {
@@ -250,23 +256,19 @@ func testRecoveryByEachBinary(t *testing.T, released release) {
 	for id, before := range initial.Replicas {
 		expected := *before
 		expected.Revision = recovered.Replicas[id].Revision // Each start rewrites the record.
-		if released == firstRelease {
-			expected.Location = recovered.Replicas[id].Location // Format version 1 has none.
-		}
 		require.Equal(t, &expected, recovered.Replicas[id], "a replica did not continue on its disk")
 	}
 
 	u.restoreConfigStore()
-	u.waitForVersions(max(released.formatVersion, cluster.OldestServedFormatVersion))
+	u.waitForVersions(latestRelease.formatVersion)
 
 	// An old node that was paused during the finalization stops when it resumes. It was registered by the new binary.
 	u.killOwner(node0)
 	u.startWith(u.oldBinary, node0)
 	u.waitForServer(node0)
 	u.interruptServer(node0, u.pause)
-	u.requireRefusal(u.cluster.GetProcess(node0).Address() + " does not report its version")
-	_, err = u.runFinalize("--ignore-unreachable")
-	u.require(err)
+	u.requireRefusal("without them:\n  node " + node0)
+	u.requireFinalizeOutput("Raised the format version from 4", "--ignore-unreachable")
 	u.resume(node0)
 	u.waitUntilExited(node0)
 	u.startWith(u.newBinary, node0)

@@ -29,6 +29,11 @@ func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journ
 	}
 	diagnoseFlushes(problems, journal.Node, report)
 	diagnoseGarbageCollection(problems, journal.Node, report)
+	if report.UnmigratedRangeCount > 0 {
+		problems.add(warning, "migration_incomplete",
+			"Wait while the node writes the second copies. If this persists, check its log, and run `phasordb verify`.",
+			"node %s has %d ranges from before format version 4, whose catalogs have only one copy", journal.Node, report.UnmigratedRangeCount)
+	}
 	if report.IsExpiryLate {
 		problems.add(warning, "expiry_late",
 			"The servers were stopped, their clocks have jumped, or both objects of the expiry clock are damaged. "+

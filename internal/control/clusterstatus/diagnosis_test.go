@@ -80,6 +80,8 @@ func TestProblemsNameTheCauseAndTheAction(t *testing.T) {
 			[]string{"node_config_store_unreachable"}, "--etcd"},
 		"missing tokens file": {func(o *observation) { o.nodes[1].TokensFileError = "no such file" },
 			[]string{"tokens_file_invalid"}, "--tokens-file"},
+		"single catalog copies": {func(o *observation) { o.nodes[1].UnmigratedRangeCount = 2 },
+			[]string{"migration_incomplete"}, "second copies"},
 		"late expiry clock": {func(o *observation) { o.nodes[1].IsExpiryLate = true },
 			[]string{"expiry_late"}, "set the retention again"},
 		"failing collection": {func(o *observation) { o.nodes[1].GarbageCollectionError = "access denied" },

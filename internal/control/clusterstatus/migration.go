@@ -25,7 +25,7 @@ func WaitUntilMigratable(ctx context.Context, dependencies Dependencies) error {
 		}
 		if !blockers.IsStale && !slices.Equal(blockers.Outdated, logged) {
 			logged = blockers.Outdated
-			slog.Warn("waiting to migrate from format version 1; stop every server of the first release", "servers", logged)
+			slog.Warn("waiting to migrate the cluster; stop every server that is older than release 0.4.0", "servers", logged)
 		}
 		if !dependencies.Scheduler.Sleep(ctx, migrationPollInterval) {
 			break

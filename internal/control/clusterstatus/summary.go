@@ -21,7 +21,7 @@ func (o *observation) summarize() series.ClusterStatus {
 		Nodes: o.listNodes(), DownNodes: o.listDownNodes(),
 		Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
 		Coordinators: o.listCoordinators(), DownCoordinators: o.listDownCoordinators(), FormatVersion: int(o.state.FormatVersion),
-		FinalizationPending: !o.state.Permits(cluster.NewestFormatVersion),
+		FinalizationPending: !o.state.Permits(cluster.NewestFormatVersion), FinalizationHeld: o.state.Upgrade.IsHeld,
 	}
 	status.Ranges = o.countRanges(o.summarizeGroups(status.Replicas))
 	status.Ready = status.Ranges.Serving == status.Ranges.Total

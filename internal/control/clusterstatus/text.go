@@ -93,9 +93,12 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	if status.Retention > 0 {
 		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
 	}
-	if status.FinalizationPending {
-		printLine("A finalization is pending: the cluster has format version %d. "+
-			"Run `phasordb finalize` once every server is upgraded.", status.FormatVersion)
+	if status.FinalizationHeld {
+		printLine("The finalization is on hold: the cluster keeps format version %d until `phasordb finalize`, "+
+			"or `phasordb finalize --resume`.", status.FormatVersion)
+	} else if status.FinalizationPending {
+		printLine("A finalization is pending: the cluster has format version %d. It finalizes by itself once every server has been "+
+			"upgraded for the coordinators' --finalization-delay. `phasordb finalize --hold` prevents that.", status.FormatVersion)
 	}
 	for _, advisory := range status.Advisories {
 		printLine("ADVISORY: %s.\n  Action: %s", advisory.Message, advisory.Action)

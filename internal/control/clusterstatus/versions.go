@@ -44,8 +44,10 @@ func (o *observation) listCoordinators() (coordinators []series.CoordinatorStatu
 type FinalizationBlockers struct {
 	// Outdated servers do not support the target version.
 	Outdated []string
-	// Unreachable servers did not report their version.
+	// Unreachable servers did not report their version. They have the same descriptions as in Upgraded.
 	Unreachable []string
+	// Upgraded servers support the target version, and block nothing.
+	Upgraded []string
 	// IsStale means that servers may be missing from both lists.
 	IsStale bool
 
@@ -71,8 +73,13 @@ func (o *observation) findFinalizationBlockers(target cluster.FormatVersion) Fin
 			blockers.addUnreachable("a coordinator", registration.Address)
 		}
 	}
-	for _, endpoint := range o.listFailedMembers() {
-		blockers.addUnreachable("the config store member", endpoint)
+	failedEndpoints := o.listFailedMembers()
+	for _, member := range o.members {
+		if slices.Contains(failedEndpoints, member.Endpoint) {
+			blockers.addUnreachable("the config store member", member.Endpoint)
+		} else { // Its coordinator has a lease, with its version.
+			blockers.Upgraded = append(blockers.Upgraded, describeServer("the config store member", member.Endpoint))
+		}
 	}
 	for _, replica := range o.listReplicas() {
 		name := fmt.Sprintf("replica %s/%d", replica.Group, replica.Member)
@@ -92,7 +99,7 @@ func describeServer(name, address string) string {
 }
 
 func (f *FinalizationBlockers) addUnreachable(name, address string) {
-	f.Unreachable = append(f.Unreachable, describeServer(name, address)+" does not report its version")
+	f.Unreachable = append(f.Unreachable, describeServer(name, address))
 }
 
 func (f *FinalizationBlockers) checkServer(name, address string, program series.ProgramVersion) {
@@ -101,5 +108,7 @@ func (f *FinalizationBlockers) checkServer(name, address string, program series.
 		f.addUnreachable(name, address)
 	case program.MaxFormatVersion < int(f.target):
 		f.Outdated = append(f.Outdated, describeServer(name, address)+" runs the version "+program.Version)
+	default:
+		f.Upgraded = append(f.Upgraded, describeServer(name, address))
 	}
 }

@@ -39,14 +39,39 @@ func (s *Store) runMigration(ctx context.Context) error {
 // RaiseFormatVersion sets the format version of a loaded Store's cluster, unless that is
 // at least version. It is one transaction, so a caller that crashes can repeat it.
 func (s *Store) RaiseFormatVersion(ctx context.Context, version cluster.FormatVersion) error {
+	return s.updateClusterKey(ctx, func(state *cluster.State) (cluster.FormatVersion, cluster.Upgrade) {
+		return state.RaiseFormatVersion(version)
+	})
+}
+
+// FinalizeUnlessHeld is RaiseFormatVersion to the newest version, but changes nothing once HoldFinalization has returned.
+func (s *Store) FinalizeUnlessHeld(ctx context.Context) error {
+	return s.updateClusterKey(ctx, func(state *cluster.State) (cluster.FormatVersion, cluster.Upgrade) {
+		if state.Upgrade.IsHeld {
+			return state.FormatVersion, state.Upgrade
+		}
+		return state.RaiseFormatVersion(cluster.NewestFormatVersion)
+	})
+}
+
+// HoldFinalization sets cluster.Upgrade.IsHeld.
+func (s *Store) HoldFinalization(ctx context.Context, isHeld bool) error {
+	return s.updateClusterKey(ctx, func(state *cluster.State) (cluster.FormatVersion, cluster.Upgrade) {
+		upgrade := state.Upgrade
+		upgrade.IsHeld = isHeld
+		return state.FormatVersion, upgrade
+	})
+}
+
+// updateClusterKey commits the result of decide, on condition that the key is as decide saw it, until that changes nothing.
+func (s *Store) updateClusterKey(ctx context.Context, decide func(*cluster.State) (cluster.FormatVersion, cluster.Upgrade)) error {
 	for {
 		state := s.Snapshot()
-		if state.Permits(version) {
+		next := *state
+		if next.FormatVersion, next.Upgrade = decide(state); next.FormatVersion == state.FormatVersion && next.Upgrade == state.Upgrade {
 			return nil
 		}
-		raised := *state
-		raised.FormatVersion = version
-		change := etcd.Transaction{Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(&raised))}}
+		change := etcd.Transaction{Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(&next))}}
 		if err := s.commitRequest(ctx, state, []etcd.Transaction{change}); err != nil {
 			return err
 		}

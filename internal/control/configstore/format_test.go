@@ -177,3 +177,21 @@ func TestUnknownFieldsAndKeysSurviveUpdatesCheckpointsAndRestores(t *testing.T) 
 	require.NoError(t, restore.Finish(t.Context(), saved))
 	require.Equal(t, expected, s.readValues())
 }
+
+func TestHold(t *testing.T) {
+	operator := startVersion1Store(t, 1).reload()
+	lagging := operator.redial()
+	require.NoError(t, operator.RaiseFormatVersion(t.Context(), cluster.OldestServedFormatVersion))
+	require.NoError(t, lagging.mirror.reload(t.Context())) // It does not watch.
+	require.NoError(t, operator.HoldFinalization(t.Context(), true))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.Error(t, lagging.FinalizeUnlessHeld(ctx), "the transaction fails, and the mirror never shows why")
+	coordinator := operator.reload()
+	require.NoError(t, coordinator.FinalizeUnlessHeld(t.Context()))
+	require.Equal(t, cluster.OldestServedFormatVersion, coordinator.Snapshot().FormatVersion)
+
+	require.NoError(t, coordinator.RaiseFormatVersion(t.Context(), cluster.NewestFormatVersion))
+	require.Equal(t, cluster.Upgrade{MigratedEpochSum: 1}, coordinator.Snapshot().Upgrade, "a finalization ends the hold")
+}

@@ -55,7 +55,8 @@ func hasValue(response *etcd.GetResponse, expected string) bool {
 
 func encodeClusterConfig(state *cluster.State) string {
 	return marshalMessage(&pb.ClusterConfig{FormatVersion: uint32(state.FormatVersion), Id: state.ClusterID,
-		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation, GenerationId: state.GenerationID}) + state.Unknown
+		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation, GenerationId: state.GenerationID,
+		IsFinalizationHeld: state.Upgrade.IsHeld, MigratedEpochSum: state.Upgrade.MigratedEpochSum}) + state.Unknown
 }
 
 func encodeRange(r *cluster.Range) string { return string(appendRange(nil, r)) }
@@ -207,6 +208,7 @@ func applyClusterConfig(state *cluster.State, entry *mvccpb.KeyValue) error {
 		return err
 	}
 	state.FormatVersion = cluster.FormatVersion(config.FormatVersion)
+	state.Upgrade = cluster.Upgrade{IsHeld: config.IsFinalizationHeld, MigratedEpochSum: config.MigratedEpochSum}
 	state.Unknown = config.GetUnknownFields()
 	state.HasRecordRevisions = entry.ModRevision != 0
 	return nil

@@ -22,6 +22,8 @@ type CoordinatorConfig struct {
 	Coordinator coordinator.Config
 	// Etcd describes the embedded member. It is nil if the config store is external.
 	Etcd *etcdmember.Config
+	// FinalizationDelay is clusterstatus.AutomaticFinalization.Delay.
+	FinalizationDelay time.Duration
 }
 
 // RunCoordinator runs a coordinator until ctx ends or its etcd member fails.
@@ -39,6 +41,7 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 			forwardAuditLog(env, store)
 			env.SetReady()
 			go clusterstatus.WatchServers(ctx, newStatusDependencies(env.Dialer, store), store.RecordServerEvents)
+			go finalizeAutomatically(ctx, env, store, config.FinalizationDelay)
 			takeovers.measureTakeovers(ctx, store)
 		},
 		OnDirectSeal: takeovers.recordStart,
@@ -60,6 +63,15 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 		defer stopRegistration()
 	}
 	return component.Run(ctx)
+}
+
+func finalizeAutomatically(ctx context.Context, env *server.Environment, store *configstore.Store, delay time.Duration) {
+	clusterstatus.AutomaticFinalization{
+		Scheduler: task.System, Delay: delay, GetState: store.Snapshot, FinalizeUnlessHeld: store.FinalizeUnlessHeld,
+		FindBlockers: func(ctx context.Context) clusterstatus.FinalizationBlockers {
+			return clusterstatus.FindFinalizationBlockers(ctx, newStatusDependencies(env.Dialer, store), cluster.NewestFormatVersion)
+		},
+	}.Run(ctx)
 }
 
 // renewCoordinatorRegistration repeats the registration, because an operator may have

@@ -22,6 +22,6 @@ func (e *Environment) migrateCluster(ctx context.Context, store *configstore.Sto
 	if err := store.RaiseFormatVersion(ctx, cluster.OldestServedFormatVersion); err != nil {
 		return err
 	}
-	slog.Info("the cluster is migrated, so the first release can no longer run", "format_version", cluster.OldestServedFormatVersion)
+	slog.Info("the cluster is migrated, so no release before 0.4.0 can run", "format_version", cluster.OldestServedFormatVersion)
 	return nil
 }

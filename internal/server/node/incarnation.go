@@ -64,6 +64,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	n.scheduler.Go(inc.followState)
 	n.scheduler.Go(func() { n.runFlushCheckpoints(inc) })
 	n.scheduler.Go(func() { n.runExpiryClock(inc) })
+	n.scheduler.Go(func() { n.runSecondCopies(inc) })
 	n.scheduler.Go(func() { n.recordFormerNames(inc) })
 	n.scheduler.Go(func() { inc.health.RunLoops(inc.ctx) })
 	n.scheduler.Go(func() { inc.health.RunTrial(inc.ctx, inc.writer) })

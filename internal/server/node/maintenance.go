@@ -86,7 +86,6 @@ func (n *Node) runRetention(ctx context.Context) {
 		state := n.configStore.Snapshot()
 		settings, interval := state.Settings, n.config.FlushInterval
 		n.applyDeferred(ctx)
-		n.addSecondCopies(ctx)
 		n.expireUndoRecords(ctx, state, startTime)
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
@@ -107,13 +106,6 @@ func (n *Node) applyDeferred(ctx context.Context) {
 	if err := inc.flusher.ApplyDeferred(inc.ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot apply the deferred writes of a damaged range; retrying", "error", err)
 	}
-}
-
-// addSecondCopies rewrites the catalogs and the metadata lists from before format version 4, which no write may ever replace.
-func (n *Node) addSecondCopies(ctx context.Context) {
-	n.runMaintenance(ctx, func(*cluster.Journal) (flush.Maintenance, error) {
-		return flush.Maintenance{Maintenance: tree.Maintenance{AddsSecondCopies: true}}, nil
-	})
 }
 
 func (n *Node) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {

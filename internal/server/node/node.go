@@ -41,6 +41,8 @@ import (
 // journalVisibilityTimeout bounds the wait for a created journal to appear in the mirror.
 const journalVisibilityTimeout = time.Second
 
+var journalBackoff = retry.Backoff{Initial: 10 * time.Millisecond, Max: time.Second}
+
 // rejoinBackoff ends within the shortest quarantine, in which a sealed node receives no ranges anyway.
 var rejoinBackoff = retry.Backoff{Initial: time.Second, Max: time.Second}
 
@@ -297,11 +299,15 @@ func (n *Node) leaveGroup(current *incarnation) {
 
 // createJournal retries until ctx ends.
 func (n *Node) createJournal(ctx context.Context) (*cluster.Journal, error) {
-	for ctx.Err() == nil {
+	for attempt := 1; ctx.Err() == nil; attempt++ {
 		journal, err := n.tryCreateJournal(ctx)
 		if err == nil {
 			n.next = cluster.Journal{}
 			return journal, nil
+		}
+		if attempt > 1 && ctx.Err() == nil { // The first failure is usually a conflict with another server's transaction.
+			slog.Warn("cannot open a journal; retrying", "attempt", attempt, "error", err)
+			n.scheduler.Sleep(ctx, journalBackoff.DrawDelay(n.scheduler.Random(), attempt-1))
 		}
 	}
 	return nil, ctx.Err()

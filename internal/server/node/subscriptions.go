@@ -31,6 +31,7 @@ func (n *Node) Subscribe(ctx context.Context, request *pb.SubscribeRequest, send
 	server := &subscription.Server{
 		Scheduler: n.scheduler, Log: inc.changeLog, Source: n, Trees: n.trees.(*tree.Store),
 		Limits:            cmp.Or(n.config.SubscriptionLimits, subscription.DefaultLimits),
+		MigratedEpochSum:  n.configStore.Snapshot().Upgrade.MigratedEpochSum,
 		GetClosedSequence: inc.writer.GetClosedSequence,
 		SaveRoot:          n.rootSaver.saveRoot,
 	}

@@ -34,11 +34,7 @@ type subscriber struct {
 }
 
 // startSubscribers returns when one subscriber with the Go client, and one with HTTP, have their first cursors.
-// A cluster of format version 1 gets none.
 func (r *Recorder) startSubscribers(ctx context.Context) error {
-	if r.formatVersion < 2 {
-		return nil
-	}
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	r.startSubscriber("client subscription", func(ctx context.Context, cursor string) (eventclient.Source, error) {
 		return r.connection.Subscribe(ctx, client.SubscribeOptions{IDs: series.ListIDs(r.streams), Cursor: cursor})

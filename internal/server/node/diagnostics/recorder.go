@@ -37,6 +37,7 @@ type Recorder struct {
 	configStore, objectStore, storeWrites, garbageCollection failureCounter
 	lastRefusal                                              atomic.Pointer[writeRefusal]
 	isExpiryLate                                             atomic.Bool
+	unmigratedRangeCount                                     atomic.Uint32
 }
 
 // NewRecorder returns a Recorder without failures.
@@ -151,12 +152,15 @@ func (r *Recorder) AddToStatus(status *pb.NodeStatus) {
 		status.GarbageCollectionError = err.Error()
 		status.IsGarbageCollectionSuspended = errors.Is(err, gc.ErrSuspended)
 	}
-	status.IsExpiryLate = r.isExpiryLate.Load()
+	status.IsExpiryLate, status.UnmigratedRangeCount = r.isExpiryLate.Load(), r.unmigratedRangeCount.Load()
 	refusal := r.lastRefusal.Load()
 	if refusal != nil && r.scheduler.Since(refusal.time) < ingest.RateWindow && status.GetRecentPointsPerSecond() == 0 {
 		status.WriteRefusal = refusal.cause.Error()
 	}
 }
+
+// RecordUnmigratedRanges takes pb.NodeStatus.UnmigratedRangeCount.
+func (r *Recorder) RecordUnmigratedRanges(count int) { r.unmigratedRangeCount.Store(uint32(count)) }
 
 // RecordCollection takes the result of a cycle of the garbage collector.
 func (r *Recorder) RecordCollection(err error) { r.garbageCollection.recordResult(err) }

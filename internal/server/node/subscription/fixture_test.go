@@ -44,6 +44,8 @@ type testRange struct {
 	// A restore returns to savedRoot, which lacks the flushed records in unsaved.
 	savedRoot []byte
 	unsaved   testRecords
+
+	migratedEpochSum uint64
 }
 
 // testRecords are journaled mutations. They implement tree.PendingMutations.
@@ -226,7 +228,7 @@ func (r *testRange) serve(ctx context.Context, request *pb.SubscribeRequest, sen
 	r.mutex.Lock()
 	owner, server := r.owner, &Server{
 		Scheduler: task.System, Log: r.log, Source: r, Trees: r.trees, Limits: r.limits,
-		GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot,
+		GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot, MigratedEpochSum: r.migratedEpochSum,
 	}
 	r.mutex.Unlock()
 	return server.Serve(ctx, request, func(response *pb.SubscribeResponse) error {

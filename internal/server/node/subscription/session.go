@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"context"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -25,6 +26,8 @@ type Server struct {
 	Source    Source
 	Trees     *tree.Store
 	Limits    Limits
+	// MigratedEpochSum is that of cluster.Upgrade.
+	MigratedEpochSum uint64
 	// GetClosedSequence returns the end of a segment whose mutations have all been passed to Log.Append, or 0.
 	GetClosedSequence func() uint64
 	// SaveRoot returns once no restore of the config store can give a range an earlier root than its present one.
@@ -69,6 +72,9 @@ func (s *Server) Serve(ctx context.Context, request *pb.SubscribeRequest, send f
 	if err != nil {
 		return err
 	}
+	if selection.dependsOnTags() && slices.ContainsFunc(starts, s.precedesMigration) {
+		return series.Errorf(series.CodeNotFound, "the cursor has expired: it precedes the migration of the cluster, before which changes of tags were not recorded")
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	current := &session{Server: s, selection: selection, isOffered: task.NewSignal(), isTaken: task.NewSignal()}
@@ -82,6 +88,10 @@ func (s *Server) Serve(ctx context.Context, request *pb.SubscribeRequest, send f
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+func (s *Server) precedesMigration(start rangeStart) bool {
+	return s.MigratedEpochSum > 0 && start.after.EpochSum <= s.MigratedEpochSum
 }
 
 // makeOffer returns when the sender has taken next.

@@ -1,6 +1,6 @@
 // Command releasedclient is built on the Go client of an earlier release. Until its standard
-// input ends, it writes and reads the cluster at the URL in its argument, and prints a line for
-// each round. It exits with the code 1 at the first error or wrong answer.
+// input ends, it writes and reads a cluster, and prints a line for each round. Its arguments are the URL,
+// the prefix of its streams, and its RetryTimeout. It exits with the code 1 at the first error or wrong answer.
 package main
 
 import (
@@ -42,10 +42,12 @@ func main() {
 	exitOnError(err)
 	streams, ids := make([]series.Stream, streamCount), make([]series.StreamID, streamCount)
 	for index := range streams {
-		streams[index] = series.Named(fmt.Sprintf("released/%d", index))
+		streams[index] = series.Named(fmt.Sprintf("%s/%d", os.Args[2], index))
 		ids[index] = streams[index].ID
 	}
-	set, err := connection.NewWriter(client.WriterOptions{}).NewStreamSet(streams)
+	retryTimeout, err := time.ParseDuration(os.Args[3])
+	exitOnError(err)
+	set, err := connection.NewWriter(client.WriterOptions{RetryTimeout: retryTimeout}).NewStreamSet(streams)
 	exitOnError(err)
 	for round := int64(0); !isStopping.Load(); round++ {
 		values := make([]float64, streamCount)
@@ -54,7 +56,9 @@ func main() {
 		}
 		ack, err := set.Write(ctx, []int64{round}, values)
 		exitOnError(err)
-		exitOnError(ack.Wait(ctx))
+		if err := ack.Wait(ctx); err != nil {
+			log.Fatalf("%v (retryable=%t)", err, series.AsError(err).Retryable())
+		}
 		exitOnError(checkPoints(ctx, connection, ids, round+1))
 		fmt.Println("round", round)
 		time.Sleep(roundInterval)

@@ -1,0 +1,51 @@
+# Serve only format version 4 and later
+
+## Problem
+
+Servers ran at format versions 2, 3 and 4, and each fix that stored something new was absent until an operator ran `finalize`. Fifteen of the
+76 known issues of 0.4.0 began with "before `finalize`", "at format version 2" or "an earlier release". Nothing made anybody finalize, and the code
+had 26 gates, with an old encoder behind several of them.
+
+## Decision
+
+1. A starting server raises an older cluster to version 4, once no older server answers. Version 1 had already ended that way. Every decoder stays.
+2. What cannot be right with older programs or data is refused.
+3. A cluster finalizes by itself, so the time at an older version is bounded.
+
+| Case | How it is recognized | Result |
+| --- | --- | --- |
+| A write of an older client | Its hello lacks `numbers_mutations` | A retryable refusal |
+| Its snapshot, backup or setting | The call has no ticket | A retryable refusal |
+| An older coordinator that joins | It first writes the key `/phasordb/rejoin`, which 0.4.0 does not | The etcd members refuse that write |
+| A selection by tag meets a deletion without recorded tags | The catalog has no record of it, or a wildcard | `not_found` |
+| A cursor by tag from version 1 or 2 | The migration stores the sum of all epochs, and the cursor's stamp is not above it | `not_found` |
+| A catalog with one copy | The flags of its root | Its owner rewrites it, and the status has `migration_incomplete` until then |
+
+## Options that lost
+
+- **A protocol version in every request.** Clients of 0.4.0 send none either, and must keep working. The two marks above already separate them from older ones.
+  Queries have no such mark, so older clients can still read.
+- **A credential for etcd's membership API.** Coordinators of 0.4.0 lack it too, so it could apply only from version 5, and the member would have to decode
+  the cluster's record. The old key needs no state. Its cost: if all other coordinators already run the new binary, an older one cannot return even before the migration.
+- **Expire every cursor at the migration.** A cursor by ID or name needs no tags, and the compatibility fixtures require that it continues.
+- **Recover the tags of an old deletion from the undo log,** as 0.4.0 did in 50 lines. That worked only for marked deletions within the undo period, and
+  otherwise reported the deletion to every subscriber by tag. The refusal replaces both. It also applies after a repair that lost a stream's identity, and to
+  a deleted stream with more tags than a range records, because the catalog has the same wildcard for those.
+- **Restart the hour at every lost probe.** A probe has 500 ms, and a large cluster would rarely have 360 complete rounds in a row. The hour restarts only for an
+  older server, or for a silent one that has not been seen upgraded. A silent server still blocks the finalization itself.
+- **A separate key for the hold.** In the cluster's record, the guard of every transaction already orders the hold and the finalization, and 0.4.0 keeps the field.
+
+The clock only chooses the moment. A finalization is safe at any moment, because an older server fails its next transaction and stops.
+
+## Wrong guesses
+
+- The property tests of the trees were believed to cover the format that servers write. They flushed at version 3, without second copies, and 16 of them failed
+  once the gates were gone. In each, the test's expectation was outdated: one damaged copy no longer loses data. They now run at the served format,
+  and get their version 1 input from a test-only encoder.
+- `node/query/search.go` looked like code for old Go clients. The manual of 0.4.0 promises it to gRPC clients, so it stays.
+- `cluster/unchanged_records.go` stays too. A node's partial state has no version vector, and neither has a replica's checkpoint at the first start after a migration.
+
+## What a migration cannot repair
+
+A loss that happened under an older version stays lost. A cursor by tag from before a finalization by 0.4.0 can also still miss a tag that
+version 2 did not record, because that finalization stored no epoch sum. The upgrade steps say to start such subscriptions again.
