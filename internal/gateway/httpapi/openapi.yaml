@@ -1140,7 +1140,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories, events]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, finalization_held, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories, events]
       properties:
         healthy: {type: boolean, description: There is no problem and no node is down.}
         ready: {type: boolean, description: Every range is serving.}
@@ -1150,6 +1150,7 @@ components:
         reported_by: {type: string}
         format_version: {type: integer, format: int64}
         finalization_pending: {type: boolean, description: The reporting node supports a higher format version.}
+        finalization_held: {type: boolean, description: An operator has put the automatic finalization on hold.}
         retention: {type: integer, format: int64, description: 'The age in nanoseconds at which points are deleted, or 0 if they are kept.'}
         undo_period: {type: integer, format: int64, description: The time in nanoseconds for which a deletion can be undone.}
         ranges: {$ref: '#/components/schemas/RangeCounts'}
