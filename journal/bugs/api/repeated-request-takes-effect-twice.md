@@ -7,7 +7,7 @@ With 32 clients, a proxy that lost 5% of the replies, and three kills, that happ
 
 **Cause.** Attempt numbers only ordered the attempts. Each came through another producer, so the marks of producers did not identify it.
 
-**Fix.** Each mutation of an attempt has a journaled identity that all attempts share ([protocol](../../../docs/internals/protocol.md#repeated-requests)). The owner skips what the range has,
+**Fix.** Each mutation of an attempt has a journaled identity that all attempts share ([protocol](../../../docs/internals/protocol.md#attempts-of-http-requests)). The owner skips what the range has,
 and stores the rest.
 
 An earlier estimate was that a busy range evicts a request within one flush, so that nearly every retry after a crash would fail. The owner only needs to know that the request began after all

@@ -7,7 +7,7 @@
 **Cause.** The first attempt got 412 for the ranges that had moved. The next one counted as a repetition, with the first start time, and the new owner had evicted later marks.
 The reply did not say that those ranges had stored nothing, and 16 ranges shared each bit of its `ranges`.
 
-**Fix.** `ranges` has a bit for each range, and says whether any attempt may have stored a mutation in them ([protocol](../../../docs/internals/protocol.md#repeated-requests)).
+**Fix.** `ranges` has a bit for each range, and says whether any attempt may have stored a mutation in them ([protocol](../../../docs/internals/protocol.md#attempts-of-http-requests)).
 If none has, the next attempt is like a first one. The gateway gives such an attempt the time at which its upload ended, so its marks are not the first to be evicted.
 The Python client no longer sets `retry` after an attempt that cannot be stored, such as an upload that the gateway's restart interrupts.
 
