@@ -26,7 +26,7 @@ func (c *Client) ResolveName(name string) series.Stream {
 		return stream
 	}
 	record := c.routes.getTable().formerNames
-	if _, _, hasID := series.CutIDSuffix(name); record.Contains(stream.ID) || !hasID && record.GetPhase() != formernames.Listed {
+	if _, _, hasID := series.CutIDSuffix(name); record.ContainsName(name) || !hasID && record.GetPhase() != formernames.Listed {
 		stream.ID = series.LiteralID(name)
 	}
 	return stream
@@ -155,7 +155,7 @@ func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Str
 			if err := record.CheckLiteralWrite(*stream); err != nil {
 				return nil, err
 			}
-		case record.Contains(stream.ID) && stream.ID == series.IDFromName(stream.Name):
+		case record.ContainsName(stream.Name) && stream.ID == series.IDFromName(stream.Name):
 			stream.ID = series.LiteralID(stream.Name)
 		case hasID && stream.ID == suffixID, record.GetPhase() != formernames.Listed && stream.ID == series.IDFromName(stream.Name):
 			if id, isVerified := c.verifiedNames.findID(stream.Name); isVerified && (id == stream.ID || record.GetPhase() != formernames.Listed) {

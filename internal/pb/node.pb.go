@@ -269,12 +269,12 @@ func (x *ListFormerNamesRequest) GetRanges() []uint32 {
 }
 
 type ListFormerNamesResponse struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprints      []uint64               `protobuf:"fixed64,1,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                                      // At most one more than a record can have.
-	Features          uint32                 `protobuf:"varint,2,opt,name=features,proto3" json:"features,omitempty"`                                                      // As in the record.
-	OwnIdFingerprints []uint64               `protobuf:"fixed64,3,rep,packed,name=own_id_fingerprints,json=ownIdFingerprints,proto3" json:"own_id_fingerprints,omitempty"` // At most as many as a record can have.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprints           []uint64               `protobuf:"fixed64,1,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                                                   // At most one more than a record can have.
+	Features               uint32                 `protobuf:"varint,2,opt,name=features,proto3" json:"features,omitempty"`                                                                   // As in the record.
+	MisleadingFingerprints []uint64               `protobuf:"fixed64,3,rep,packed,name=misleading_fingerprints,json=misleadingFingerprints,proto3" json:"misleading_fingerprints,omitempty"` // At most as many as a record can have.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ListFormerNamesResponse) Reset() {
@@ -321,9 +321,9 @@ func (x *ListFormerNamesResponse) GetFeatures() uint32 {
 	return 0
 }
 
-func (x *ListFormerNamesResponse) GetOwnIdFingerprints() []uint64 {
+func (x *ListFormerNamesResponse) GetMisleadingFingerprints() []uint64 {
 	if x != nil {
-		return x.OwnIdFingerprints
+		return x.MisleadingFingerprints
 	}
 	return nil
 }
@@ -1091,11 +1091,11 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"0\n" +
 	"\x16ListFormerNamesRequest\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\x89\x01\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\x92\x01\n" +
 	"\x17ListFormerNamesResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
-	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x12.\n" +
-	"\x13own_id_fingerprints\x18\x03 \x03(\x06R\x11ownIdFingerprints\"\x16\n" +
+	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +
+	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xa5\r\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +

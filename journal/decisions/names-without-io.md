@@ -35,6 +35,8 @@ The record is complete only if no former name is created after its range was lis
 That misses a layout that is defined before the finalization and first used after the listing, so the check moved under the sequencer's mutex, and the listing waits for accepted writes.
 `TestFormerNames` in `test/modelcheck` has that mutant and three others. The model was written after the code, and found no further fault.
 
+The record first had the UUID of a former name `x@UUID`. The listed name of another stream with that ID then resolved to a literal ID without points, so it now has the hash of the whole name.
+
 The refusal of an old client is retryable. A permanent one fails all of its pending writes to that node, which a collector of 0.4.0 would not send again.
 
 ## What the suffix made possible

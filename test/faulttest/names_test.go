@@ -108,10 +108,11 @@ func TestNamesAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
 	built := buildRelease(t, latestRelease)
 	clustertest.ReserveCPUs(t, 4)
-	u := &nameUpgrade{t: t, oldBinary: built.server, binaryLink: filepath.Join(t.TempDir(), "phasordb"), formerNames: []string{"old::a", "old@" + uuid.NewString()}}
+	keyedID := series.IDFromName("looks::keyed") // It is both the ID of the stream "own", and the end of a former name.
+	u := &nameUpgrade{t: t, oldBinary: built.server, binaryLink: filepath.Join(t.TempDir(), "phasordb"), formerNames: []string{"old::a", "old@" + keyedID.String()}}
 	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))
 	u.cluster = clustertest.Start(t, localcluster.Config{Binary: u.binaryLink, NodeCount: 2})
-	newBinary, keyedID, ownID := clustertest.Binary(t), series.IDFromName("looks::keyed"), uuid.New()
+	newBinary, ownID := clustertest.Binary(t), uuid.New()
 	u.requireReply(0, "POST", "/v1/write", fmt.Sprintf(`{"streams":[{"name":"own","id":%q,"times":[1],"values":[7]},`+
 		`{"name":"pmu/V","times":[1,2],"values":[100,0]},{"name":"pmu/status","id":%q,"times":[1,2],"values":[0,32768]}]}`, keyedID, ownID), http.StatusOK, "")
 	require.NoError(t, u.importColumn(u.oldBinary, "imported::a", 1, recoveryTimeout))

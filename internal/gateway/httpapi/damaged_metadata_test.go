@@ -30,8 +30,7 @@ func TestRequestsByNameNeedNoIntactMetadataList(t *testing.T) {
 	}
 	_, reply := s.send(t, "GET /v1/streams", "")
 	require.Contains(t, reply, "data_loss")
-	_, reply = s.send(t, "GET /v1/raw?stream=unknown", "")
-	require.Contains(t, reply, "data_loss", "the damaged list can hold that name")
+	s.expectReply(t, "GET /v1/raw?stream=unknown", "", `{"times":[],"values":[]}`) // The catalog, which is intact, lacks its ID.
 
 	require.Contains(t, s.requireStatus(t, "GET /v1/raw?stream="+name, "", http.StatusOK), "1.25")
 	s.requireStatus(t, "DELETE /v1/streams?stream="+name, "", http.StatusOK)

@@ -38,8 +38,9 @@ func (s *testServer) createListedSnapshot(t *testing.T, request *pb.CreateSnapsh
 }
 
 func testDuplicateStatusName(t *testing.T, s *testServer) {
-	selection := series.SnapshotSelection{Streams: []series.StreamID{series.IDFromName("duplicate/V")}}
-	s.writeStream(t, "duplicate/V", "", "1", "100")
+	name := "duplicate/V@" + series.IDFromName("own").String()
+	selection := series.SnapshotSelection{Streams: []series.StreamID{series.IDFromName(name)}}
+	s.writeStream(t, name, "", "1", "100")
 	_, err := s.client.CreateSnapshot(t.Context(), "before", selection)
 	require.NoError(t, err)
 	for _, seed := range []string{"first", "second"} {
@@ -47,7 +48,7 @@ func testDuplicateStatusName(t *testing.T, s *testServer) {
 		status, reply := s.send(t, "POST /v1/write", body)
 		require.Equal(t, http.StatusOK, status, reply)
 	}
-	s.expectRows(t, map[string]string{"excursions?stream=duplicate/V&below=90&snapshot=before": ""})
+	s.expectRows(t, map[string]string{"excursions?below=90&snapshot=before&stream=" + name: ""})
 	after, err := s.client.CreateSnapshot(t.Context(), "after", selection)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, after.Cost.StreamCount)

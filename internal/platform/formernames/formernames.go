@@ -80,17 +80,26 @@ func FindFeatures(stream series.Stream) (features Features) {
 	return features
 }
 
-// ComputeFingerprint takes the result of series.IDFromName for a former name.
-func ComputeFingerprint(derivedID series.StreamID) uint64 { return xxhash.Sum64(derivedID[:]) }
+// ComputeFingerprint returns the form in which a Record has id.
+func ComputeFingerprint(id series.StreamID) uint64 { return xxhash.Sum64(id[:]) }
 
-// NewRecord returns the record of a whole cluster. fingerprints are those of the former names. As space permits, it adds those
-// of the plain names of streams with IDs of their own, so that a query by such a name fails instead of returning no points.
-func NewRecord(fingerprints, ownIDFingerprints []uint64, features Features) Record {
+// DeriveRecordedID returns the ID that stands for a former name in a Record. That is not the UUID of
+// its suffix, because that can also be the ID of another stream, whose listed name must keep selecting it.
+func DeriveRecordedID(name string) series.StreamID {
+	if _, _, hasID := series.CutIDSuffix(name); hasID {
+		return series.LiteralID(name)
+	}
+	return series.IDFromName(name)
+}
+
+// NewRecord returns the record of a whole cluster. fingerprints are those of the former names. As space permits, it adds
+// misleadingFingerprints: those of other IDs that stored names now derive, so that a query of one fails instead of returning no points.
+func NewRecord(fingerprints, misleadingFingerprints []uint64, features Features) Record {
 	encoded := []byte{byte(Listed), byte(features)}
 	if len(fingerprints) > MaxNameCount {
 		encoded[0], fingerprints = byte(TooMany), nil
 	}
-	fingerprints = slices.Concat(fingerprints, ownIDFingerprints[:min(len(ownIDFingerprints), MaxNameCount-len(fingerprints))])
+	fingerprints = slices.Concat(fingerprints, misleadingFingerprints[:min(len(misleadingFingerprints), MaxNameCount-len(fingerprints))])
 	slices.Sort(fingerprints)
 	for _, fingerprint := range fingerprints {
 		encoded = binary.BigEndian.AppendUint64(encoded, fingerprint)
@@ -109,12 +118,17 @@ func (r Record) GetPhase() Phase {
 // CountNames returns the number of listed names.
 func (r Record) CountNames() int { return max(len(r)-headerBytes, 0) / fingerprintBytes }
 
-// Contains reports whether derivedID is the result of series.IDFromName for a listed name.
-func (r Record) Contains(derivedID series.StreamID) bool {
+// ContainsName reports whether name, which is not plain, is a former name.
+func (r Record) ContainsName(name string) bool {
+	return r.CountNames() > 0 && r.Contains(DeriveRecordedID(name))
+}
+
+// Contains reports whether r has the fingerprint of id.
+func (r Record) Contains(id series.StreamID) bool {
 	if r.CountNames() == 0 {
 		return false
 	}
-	expected := string(binary.BigEndian.AppendUint64(nil, ComputeFingerprint(derivedID)))
+	expected := string(binary.BigEndian.AppendUint64(nil, ComputeFingerprint(id)))
 	_, isFound := sort.Find(r.CountNames(), func(index int) int {
 		return strings.Compare(expected, string(r[headerBytes+index*fingerprintBytes:][:fingerprintBytes]))
 	})
@@ -132,7 +146,7 @@ func (r Record) CheckLiteralWrite(stream series.Stream) error {
 	switch phase := r.GetPhase(); {
 	case phase == Listing:
 		return NewPendingError(stream.Name)
-	case phase == Listed && !r.Contains(series.IDFromName(stream.Name)):
+	case phase == Listed && !r.ContainsName(stream.Name):
 		return series.Errorf(series.CodeUnavailable, "stream %q has the ID %s, but the client has derived %s as release 0.4.0 did; upgrade the client",
 			stream.Name, series.IDFromName(stream.Name), stream.ID)
 	}

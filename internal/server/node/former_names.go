@@ -59,7 +59,7 @@ func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (fo
 	}
 	owners := slices.Sorted(maps.Keys(rangesByOwner))
 	var mutex sync.Mutex
-	var fingerprints, ownIDFingerprints []uint64
+	var fingerprints, misleadingFingerprints []uint64
 	var features formernames.Features
 	err := n.scheduler.ForEach(ctx, len(owners), maxConcurrentFormerListing, func(ctx context.Context, index int) error {
 		for ranges := range slices.Chunk(rangesByOwner[owners[index]], pb.MaxQueryTargets) {
@@ -70,13 +70,13 @@ func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (fo
 			}
 			mutex.Lock()
 			fingerprints = append(fingerprints, response.Fingerprints...)
-			ownIDFingerprints = append(ownIDFingerprints, response.OwnIdFingerprints...)
+			misleadingFingerprints = append(misleadingFingerprints, response.MisleadingFingerprints...)
 			features |= formernames.Features(response.Features)
 			mutex.Unlock()
 		}
 		return nil
 	})
-	return formernames.NewRecord(fingerprints, ownIDFingerprints, features), err
+	return formernames.NewRecord(fingerprints, misleadingFingerprints, features), err
 }
 
 // ListFormerNames implements peer.Node.
@@ -110,11 +110,14 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 		}
 		for _, stream := range streams {
 			response.Features |= uint32(formernames.FindFeatures(stream))
-			fingerprint := formernames.ComputeFingerprint(series.IDFromName(stream.Name))
-			if formernames.IsFormer(stream) && len(response.Fingerprints) <= formernames.MaxNameCount {
-				response.Fingerprints = append(response.Fingerprints, fingerprint)
-			} else if series.IsPlainName(stream.Name) && stream.HasOwnID() && len(response.OwnIdFingerprints) < formernames.MaxNameCount {
-				response.OwnIdFingerprints = append(response.OwnIdFingerprints, fingerprint)
+			isFormer, derivedID := formernames.IsFormer(stream), series.IDFromName(stream.Name)
+			recordedID := formernames.DeriveRecordedID(stream.Name)
+			if isFormer && len(response.Fingerprints) <= formernames.MaxNameCount {
+				response.Fingerprints = append(response.Fingerprints, formernames.ComputeFingerprint(recordedID))
+			}
+			isMisleading := isFormer && recordedID != derivedID || series.IsPlainName(stream.Name) && stream.ID != derivedID
+			if isMisleading && len(response.MisleadingFingerprints) < formernames.MaxNameCount {
+				response.MisleadingFingerprints = append(response.MisleadingFingerprints, formernames.ComputeFingerprint(derivedID))
 			}
 		}
 	}
