@@ -21,7 +21,7 @@ Release 0.4.0 chose between two readings of a table by the shape of its data, an
 no zone, and the texts that are units. An unlisted word gives a refusal, or a stream without a unit. The city lookup, the proper-noun rule and the warning are deleted.
 
 **Names and overwritten rows decide keys; the order of the cells does not.** `docs/internals/import.md` has the table. The rate of sample numbers and the radix of a word of 4 or 8 digits need a flag.
-That deletes `samplerate.go`, the bit count, and the measures of cycles, blocks and sequences.
+That deletes `samplerate.go`, the bit count, and the measures of cycles and blocks.
 
 **Typed cells are never parsed as text.** A decimal is a numeric kind, and a numeric column has no radix or decimal mark, also if it holds the times.
 
@@ -41,7 +41,12 @@ That deletes `samplerate.go`, the bit count, and the measures of cycles, blocks 
 ## Results
 
 The 88 sample and regression files give the same messages, streams, tags and points as in 0.4.0. Of 124 generated variants of a wide and a long file, three similar keys are now refused, and decomposed accents are merged.
-The package has 3841 lines instead of 3855: the spellings, the single quotes, the check for rounded times and the two lists replaced what was deleted.
+The package has 3,870 lines instead of 3,855: the spellings, the single quotes, the check for rounded times and the two lists replaced what was deleted.
+
+Of the 6,000 random tables with up to three possible keys, 5,321 give the same points or a refusal in both releases, and 679 are now refused. None gives other points, and none is newly accepted.
+
+In three alternating runs on four cores, a wide file of 6 million values took 0.91 to 1.08 s of CPU time, against 0.99 to 1.09 s. A long file of 1.5 million rows and 5,000 keys took
+2.60 to 2.70 s, against 2.32 to 2.58 s; it now compares the spelling of each key in each chunk.
 
 ## What no reader can decide
 

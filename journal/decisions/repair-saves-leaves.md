@@ -9,7 +9,7 @@ One lost object of a few kilobytes could cost a range. Second copies had made th
 | --- | --- |
 | Rebuild the trees from the leaves | Leaves do not show whether they are current, so queries could return deleted or overwritten points |
 | Keep the objects, with a marker for garbage collection | A new kind of root for the collector, backups and restores, and the user still needs a reader |
-| Copy the raw leaves | About a fifth of the bytes of float64 times and values, but it needs RPCs to list, read and delete them |
+| Copy the raw leaves | Smaller, but it needs RPCs to list, read and delete them |
 | Stream the points to the command's directory | A 0.4.0 command would skip it, and an interrupted command would leave the decision to a retry |
 | **Parquet files under `salvage/`** | Larger, and users need access to the object store |
 

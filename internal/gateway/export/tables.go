@@ -5,9 +5,7 @@ import (
 	"context"
 	"io"
 	"iter"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -268,11 +266,8 @@ func (r *Request) parseTrigger() (*int64, error) {
 func describeColumn(stream series.Stream) table.Column {
 	const digitalWordBits = 16
 	tags := stream.Tags
-	column := table.Column{
-		Name: stream.Name, Unit: tags["unit"], Station: tags["station"], NominalFrequency: parsePositiveTag(tags["nominal_frequency"]),
-	}
-	column.Tags = maps.Clone(tags)
-	maps.DeleteFunc(column.Tags, func(key, _ string) bool { return !slices.Contains(table.ValueTagKeys, key) })
+	column := table.NewColumn(stream)
+	column.Station, column.NominalFrequency = tags["station"], parsePositiveTag(tags["nominal_frequency"])
 	if tags["side"] == "secondary" {
 		column.TransformerRatio = cmp.Or(parsePositiveTag(tags["ratio"]), 1)
 	}
