@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/journal/dedup"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
@@ -28,7 +28,7 @@ func (w *Writer) newAck() *Ack {
 // newRequestAck is newAck for a write that belongs to the HTTP request of ctx, if that has one.
 func (w *Writer) newRequestAck(ctx context.Context) *Ack {
 	ack := w.newAck()
-	if request, isSet := dedup.GetRequest(ctx); isSet {
+	if request, isSet := requestid.GetRequest(ctx); isSet {
 		ack.write.SetRequest(request, w.client.routes.getClusterID())
 	}
 	return ack

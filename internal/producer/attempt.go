@@ -6,15 +6,17 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/series"
 )
 
+// The bits of an epoch above generationShift are the generation of the cluster.
+const generationShift = 32
+
 // attempt is one attempt of an HTTP request, which its client may repeat through another producer.
 type attempt struct {
-	request dedup.Request
+	request requestid.Request
 	message pb.WriteAttempt
 	// These cover all point blocks of the Write.
 	blockDigest uint64
@@ -22,12 +24,12 @@ type attempt struct {
 }
 
 // SetRequest makes w an attempt of request. Call it before any Add method.
-func (w *Write) SetRequest(request dedup.Request, clusterID uint64) {
+func (w *Write) SetRequest(request requestid.Request, clusterID uint64) {
 	// Without a stamp, an owner of release 0.4.0 refuses the write. It would confuse the requests of a producer.
 	w.attempt = &attempt{request: request, message: pb.WriteAttempt{IsRepeated: true}}
 	if released := request.Attempt; released != nil {
 		// It looks up a repeated attempt in the marks of the previous owners, so no stamp needs to exclude those.
-		message, generation := &w.attempt.message, cluster.GetGeneration(w.routing.routes.GetRoute(0).Epoch)
+		message, generation := &w.attempt.message, w.routing.routes.GetRoute(0).Epoch>>generationShift
 		message.Request, message.Number, message.IsRetry = request.Producer, released.Number, released.IsRetry
 		message.Stamp = &pb.OwnershipStamp{ClusterId: clusterID, Generation: generation, Revision: math.MaxInt64}
 	}
@@ -70,7 +72,7 @@ func (p *part) makeRequestMark() *pb.RequestMark {
 
 // failRefusedAttempts fails the unsent attempts of l to which a refusal by an owner of release 0.4.0 applies.
 func (q *Queue) failRefusedAttempts(l *link, refusal *pb.AttemptRefusal) {
-	failure := series.Errorf(series.CodeUnavailable, "%w", &dedup.AttemptRefusedError{MinAttemptNumber: refusal.MinNumber})
+	failure := series.Errorf(series.CodeUnavailable, "%w", &requestid.AttemptRefusedError{MinAttemptNumber: refusal.MinNumber})
 	for p := l.firstUnsent; p != nil; p = p.next {
 		if a := p.write.attempt; a != nil && a.message.Request == refusal.Attempt.GetRequest() && a.message.Number == refusal.Attempt.GetNumber() {
 			p.write.failure = failure

@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 
 // submitAttempt writes value to each range, in one mutation for each.
-func (f *fixture) submitAttempt(request dedup.Request, value float64) *Write {
+func (f *fixture) submitAttempt(request requestid.Request, value float64) *Write {
 	write := MakeWrite(f.queue.GetRouting(), value)
 	write.SetRequest(request, 1)
 	for rangeID := range f.routes {
@@ -24,10 +24,10 @@ func (f *fixture) submitAttempt(request dedup.Request, value float64) *Write {
 }
 
 func TestRequestMarksDependOnTheContent(t *testing.T) {
-	for _, released := range []*dedup.Attempt{nil, {Number: 1}} {
+	for _, released := range []*requestid.Attempt{nil, {Number: 1}} {
 		f := newFixture(t, Config{}, 2)
 		for _, value := range []float64{10, 10, 20} {
-			f.submitAttempt(dedup.Request{Producer: 7, Number: 8, Attempt: released}, value)
+			f.submitAttempt(requestid.Request{Producer: 7, Number: 8, Attempt: released}, value)
 		}
 		c := f.getConnection("a")
 		f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
@@ -52,7 +52,7 @@ func TestFailedAttemptSendsNoLaterMutation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Config{}, 2)
-			failed := f.submitAttempt(dedup.Request{Producer: 7, Attempt: &dedup.Attempt{Number: 1}}, 10)
+			failed := f.submitAttempt(requestid.Request{Producer: 7, Attempt: &requestid.Attempt{Number: 1}}, 10)
 			f.submitFrame(f.newLayout(0), 20)
 			c := f.getConnection("a")
 			f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
@@ -62,7 +62,7 @@ func TestFailedAttemptSendsNoLaterMutation(t *testing.T) {
 			f.requirePoints(c, point{0, 1, 20})
 			require.True(t, f.isComplete[failed])
 			require.Equal(t, test.mayBeStored, series.AsError(failed.Err()).MayBeStored)
-			_, isRefused := errors.AsType[*dedup.AttemptRefusedError](failed.Err())
+			_, isRefused := errors.AsType[*requestid.AttemptRefusedError](failed.Err())
 			require.Equal(t, test.response.AttemptRefusal != nil, isRefused)
 		})
 	}

@@ -3,7 +3,7 @@ package simulation
 import (
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/journal/dedup"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/test/simulation/model"
@@ -25,7 +25,7 @@ type httpClient struct {
 }
 
 type httpAttempt struct {
-	request dedup.Request
+	request requestid.Request
 	target  *stream
 	frames  batch.Frames
 }
@@ -55,9 +55,9 @@ func (p *producerClient) submitAttempt(client *httpClient, sets []streamSet) {
 	case client.pending == nil:
 		client.number = max(client.number+1, uint64(p.scheduler.Now().UnixNano()))
 		set := sets[random.IntN(len(w.streams))]
-		attempt = httpAttempt{dedup.Request{Producer: client.producer, Number: client.number}, set.streams[0], w.drawFrames(1, 1+random.IntN(5))}
+		attempt = httpAttempt{requestid.Request{Producer: client.producer, Number: client.number}, set.streams[0], w.drawFrames(1, 1+random.IntN(5))}
 		if client.producer == 0 {
-			attempt.request.Producer, attempt.request.Attempt = random.Uint64(), new(dedup.Attempt)
+			attempt.request.Producer, attempt.request.Attempt = random.Uint64(), new(requestid.Attempt)
 		}
 		mutation := model.Mutation{Times: makeTimeSet(attempt.frames.Times), Value: uint32(attempt.frames.Values[0])}
 		write.streams, write.modelWrites = set.streams, []*model.Write{attempt.target.history.SubmitWrite(p.index, mutation)}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -18,7 +18,7 @@ const (
 )
 
 // UpdateTags applies changes to the streams that the parameters select as in a query. With an error, none has changed,
-// unless it is a dedup.AttemptRefusedError. Otherwise each has its own outcome.
+// unless it is a requestid.AttemptRefusedError. Otherwise each has its own outcome.
 func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (outcomes []series.TagOutcome, _ error) {
 	if err := CheckParameters(r.Parameters, []string{"stream", "id", "prefix", "contains", "tag"}); err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 		outcomes = append(outcomes, batchOutcomes...)
 	}
 	for _, outcome := range outcomes {
-		if outcome.Failure != nil && errors.As(outcome.Failure, new(*dedup.AttemptRefusedError)) {
+		if outcome.Failure != nil && errors.As(outcome.Failure, new(*requestid.AttemptRefusedError)) {
 			return nil, outcome.Failure
 		}
 	}

@@ -6,14 +6,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -46,14 +47,14 @@ func parseRemainder(text string) (*remainder, error) {
 	if err == nil {
 		_, err = binary.Decode(encoded, binary.LittleEndian, parsed)
 	}
-	if err != nil || len(encoded) != binary.Size(parsed) || parsed.StartTime > dedup.MaxRequestNumber {
+	if err != nil || len(encoded) != binary.Size(parsed) || parsed.StartTime > math.MaxInt64 {
 		return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
 	}
 	return parsed, nil
 }
 
 type releasedAttempt struct {
-	dedup.Request
+	requestid.Request
 	hasStamp bool
 	// isFirst means that no earlier attempt has stored or will store anything, so the start time may still change.
 	isFirst bool
@@ -70,8 +71,8 @@ func serveReleasedAttempt(handler handlerFunc, response http.ResponseWriter, req
 			"repeat the request with the parameters of the header %s, and a start_time from the header %s", attemptHeader, timeHeader), next)
 		return nil
 	}
-	err = handler(response, request.WithContext(dedup.WithRequest(request.Context(), attempt.Request)))
-	refused, isRefused := errors.AsType[*dedup.AttemptRefusedError](err)
+	err = handler(response, request.WithContext(requestid.WithRequest(request.Context(), attempt.Request)))
+	refused, isRefused := errors.AsType[*requestid.AttemptRefusedError](err)
 	if !isRefused {
 		return err
 	}
@@ -116,7 +117,7 @@ func parseAttempt(parameters url.Values) (*releasedAttempt, error) {
 	if _, err := fmt.Sscanf(stamp, stampFormat, new(uint64), new(uint64), new(int64)); err != nil && stamp != "" {
 		return nil, fmt.Errorf("stamp=%.64q, expected the value of a reply", stamp)
 	}
-	attempt := &releasedAttempt{dedup.Request{Producer: producer, Attempt: &dedup.Attempt{Number: number, IsRetry: isRetry}}, stamp != "", !isRetry}
+	attempt := &releasedAttempt{requestid.Request{Producer: producer, Attempt: &requestid.Attempt{Number: number, IsRetry: isRetry}}, stamp != "", !isRetry}
 	if parameters.Get("start_time") != "" {
 		if attempt.Number, err = parseUnsigned(parameters, "start_time", 63); err != nil {
 			return nil, err

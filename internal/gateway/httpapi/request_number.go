@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/journal/dedup"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -75,7 +75,7 @@ func serveNumberedRequest(handler handlerFunc, response http.ResponseWriter, req
 		return series.Errorf(series.CodeUnavailable,
 			"the number of the request differs from the header %s by %v, expected at most %v ahead and %v behind", timeHeader, lead, maxNumberLead, maxFirstNumberLag)
 	}
-	return handler(response, request.WithContext(dedup.WithRequest(request.Context(), dedup.Request{Producer: producer, Number: number})))
+	return handler(response, request.WithContext(requestid.WithRequest(request.Context(), requestid.Request{Producer: producer, Number: number})))
 }
 
 func measureLead(number uint64) time.Duration { return time.Until(time.Unix(0, int64(number))) }

@@ -60,7 +60,7 @@ func (t Table) FindOutcome(mutation Mark) Outcome {
 	if index, isFound := slices.BinarySearchFunc(t.Marks, mutation, compareProducers); isFound {
 		mark := t.Marks[index]
 		// The mark may have been merged after the eviction of a later one of its producer, unless its position excludes that.
-		if outcome := mark.FindOutcome(mutation); outcome != NotStored || !(mark.IsRequest() || t.Evicted.Covers(mark)) {
+		if outcome := mark.FindOutcome(mutation); outcome != NotStored || (!mark.IsRequest() && !t.Evicted.Covers(mark)) {
 			return outcome
 		}
 	}

@@ -1,4 +1,5 @@
-package dedup
+// Package requestid carries the identity of an HTTP request from a gateway to its Writer.
+package requestid
 
 import (
 	"context"
