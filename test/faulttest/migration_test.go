@@ -77,6 +77,9 @@ func TestMigrationWaitsWhileAnOlderReleaseRuns(t *testing.T) {
 		u.runWithTimeout(u.cluster.WaitUntilReady)
 	}
 	u.requireFormatVersion(thirdRelease.formatVersion)
+	runTool(t, ".", u.oldBinary, "snapshot", "create", "before", "--url", u.cluster.URL())
+	_, _, err := u.connection.SearchDeletedStreams(t.Context(), "before", "", series.StreamFilter{}, 0)
+	require.ErrorContains(t, err, "needs servers of release 0.4.0")
 	u.oldClient.finish()
 }
 

@@ -30,7 +30,7 @@ type Write struct {
 	Deleted *series.Interval
 	// Epoch is set for a write that was sent once, to a fixed owner.
 	Epoch uint64
-	// TakesEffectOnce is set if only a client.Writer or a client that numbers its attempts can have resent the write, from format version 4.
+	// TakesEffectOnce is set if only a client.Writer or a client that numbers its attempts can have resent the write.
 	TakesEffectOnce bool
 	// Failure is nil if the write was acknowledged.
 	Failure *series.Error

@@ -19,7 +19,7 @@ var etcdAddresses = []string{"etcd0", "etcd1", "etcd2"}
 func (c *Cluster) addCoordinators() {
 	c.Etcd = memetcd.NewCluster(c.loop, etcdAddresses)
 	c.Etcd.SkipRevisions(c.Settings.SkippedRevisionCount)
-	if c.Settings.StartsAtVersion2 {
+	if c.Settings.IsUnfinalized {
 		c.createUnfinalizedCluster()
 	}
 	for index, address := range etcdAddresses {

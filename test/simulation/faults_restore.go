@@ -78,8 +78,7 @@ func (c *Cluster) restoreUntilSuccessful() {
 			return
 		}
 		c.count("failed restores")
-		// Before format version 4, an outdated checkpoint can make a rebuilt disk look lost. The checks still require every write.
-		isAcceptable := acceptableRefusal.MatchString(err.Error()) && (c.Settings.StartsAtVersion2 || !strings.Contains(err.Error(), "lost its disks"))
+		isAcceptable := acceptableRefusal.MatchString(err.Error()) && !strings.Contains(err.Error(), "lost its disks")
 		config.AcceptsDataLoss = c.Now() > c.healedAt && !c.isInjectingFaults && isAcceptable
 		if strings.Contains(err.Error(), "have diverged") && !c.checker.isRolledBack() {
 			c.Fail(checkNoError, "etcd was not rolled back, but %v", err)
@@ -164,10 +163,6 @@ func (c *Cluster) restoreAfterMove(delay time.Duration) {
 		c.loop.Schedule(0, original.Enable)
 	}
 	c.restoreUntilSuccessful()
-	for _, copied := range c.Replicas {
-		// If the restore has chosen the original, the copy is an old disk. Only format version 4 lets it notice that.
-		copied.isDamaged = copied.isDamaged || (c.Settings.StartsAtVersion2 && !copied.isRegisteredIn(c.GetState()))
-	}
 }
 
 // restoreWithSilentReplica gives up after a refusal, which must leave the cluster as it was.

@@ -28,7 +28,7 @@ func TestScenarioRestoreAfterAnEtcdRollbackKeepsEveryWrite(t *testing.T) {
 // runRollbackBeforeFinalization rolls etcd back past change alone, calls afterRefusal, and requires that no replica serves.
 func runRollbackBeforeFinalization(t *testing.T, change, afterRefusal func(*Cluster)) {
 	settings := MakeDefaultSettings()
-	settings.StartsAtVersion2 = true
+	settings.IsUnfinalized = true
 	runScript(t, settings, func(c *Cluster) {
 		c.requireNoError(c.SetRetention(c.drawNode(), 24*time.Hour))
 		c.workload.isIngestStopped = true

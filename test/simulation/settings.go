@@ -20,8 +20,8 @@ type Settings struct {
 	RangeCount       int
 	// SkippedRevisionCount makes etcd look old, so that a restored one has lower revisions for the rest of the run.
 	SkippedRevisionCount int
-	// StartsAtVersion2 creates the cluster at the oldest served format version, as if it awaited the finalization of an upgrade.
-	StartsAtVersion2 bool
+	// IsUnfinalized creates the cluster at the oldest served format version, as if it awaited the finalization of an upgrade.
+	IsUnfinalized bool
 
 	// Each of ProducerCount producers submits a write about every WriteInterval,
 	// while it has fewer than MaxPendingWrites. Each writes to all streams.
@@ -67,7 +67,7 @@ func drawSettings(random *rand.Rand) Settings {
 		CoordinatorCount:     choose(random, 2, 2, 3),
 		RangeCount:           choose(random, 1, 2, 4, 8),
 		SkippedRevisionCount: choose(random, 0, 1000, 1000),
-		StartsAtVersion2:     choose(random, false, false, false, true),
+		IsUnfinalized:        choose(random, false, false, false, true),
 		ProducerCount:        choose(random, 1, 2, 3),
 		StreamCount:          choose(random, 2, 3, 6),
 		WriteInterval:        choose[time.Duration](random, 40, 100, 300) * time.Millisecond,

@@ -28,6 +28,7 @@ type fakeConfigStore struct {
 	superseded task.Broadcast
 
 	refusesUpdates atomic.Bool
+	refusedCount   atomic.Int64
 }
 
 func (c *fakeConfigStore) LimitMirror()                        {}
@@ -90,6 +91,7 @@ func (c *fakeConfigStore) Commit(ctx context.Context, _ *cluster.State, steps []
 
 func (c *fakeConfigStore) Update(_ context.Context, decide cluster.Decision) (*cluster.State, error) {
 	if c.refusesUpdates.Load() {
+		c.refusedCount.Add(1)
 		return nil, errors.New("the config store refuses updates")
 	}
 	c.mutex.Lock()

@@ -160,7 +160,7 @@ func TestDeferredMutationsAreAppliedInOrderOverSeveralFlushes(t *testing.T) {
 	checkRaw(t, r.openStream(id), series.AllTime, expected)
 }
 
-func TestDamagedRangeFlushesWithoutAListOfDeferredBlobs(t *testing.T) {
+func TestKnownIssueDamagedDeferredList(t *testing.T) {
 	r, id := newTestRange(t, defaultShape), testIDs[0]
 	r.write(id, makeRamp(0, 10))
 	r.flushDeferring()

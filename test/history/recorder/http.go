@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/history"
 )
@@ -56,7 +55,7 @@ func (r *Recorder) startHTTPWriter(name string, makeRuns func(*rand.Rand) []clie
 		// A request that failed is not ordered with later ones, so those are of another producer.
 		body, writes := encodeRuns(fmt.Sprintf("%s-%d", name, failureCount), makeRuns(random)...)
 		for _, write := range writes {
-			write.TakesEffectOnce = r.formatVersion >= cluster.FormatVersion4
+			write.TakesEffectOnce = true
 		}
 		complete := r.beginWrites(writes...)
 		err := r.sendRequest(r.lifetime, requestTimeout, http.MethodPost, r.dialer.URL(r.pickAddress(random))+"/v1/write", body, &struct{}{})

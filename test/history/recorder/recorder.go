@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
@@ -54,9 +53,7 @@ type Recorder struct {
 	rateDivisor time.Duration
 	prefix      string
 	startedAt   time.Time
-	// formatVersion is that of the cluster at the start.
-	formatVersion cluster.FormatVersion
-	streams       []series.Stream
+	streams     []series.Stream
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
 	// tagged are the streams of StartTagUpdates.
@@ -107,11 +104,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	}
 	stale := r.addStreamForEachOwner("stale", owners)
 
-	status, err := connection.Status(ctx)
-	if err == nil {
-		r.formatVersion = cluster.FormatVersion(status.FormatVersion)
-		err = r.startSubscribers(ctx)
-	}
+	err = r.startSubscribers(ctx)
 	if err == nil {
 		err = r.startFrameWriter(frames)
 	}

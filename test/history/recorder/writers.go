@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/history"
 )
@@ -43,7 +42,7 @@ func (r *Recorder) newProducer(name string, maxOutstanding int, options client.W
 func (p *producer) submit(send func() (*client.Ack, error), writes ...*history.Write) {
 	p.outstanding <- struct{}{}
 	for _, write := range writes {
-		write.Producer, write.TakesEffectOnce = p.name, p.formatVersion >= cluster.FormatVersion4
+		write.Producer, write.TakesEffectOnce = p.name, true
 	}
 	complete := p.beginWrites(writes...)
 	ack, err := send()
