@@ -59,3 +59,35 @@ func TestScenarioCheckpointHasTheLastFlushesOfKilledNodes(t *testing.T) {
 		})
 	})
 }
+
+func TestScenarioNodesShareCheckpoints(t *testing.T) {
+	const check, maxDelay = "64 nodes share checkpoints, and none waits long", 500 * time.Millisecond
+	settings := MakeFleetSettings()
+	settings.Node.FlushInterval = time.Second
+	runScript(t, settings, func(c *Cluster) {
+		c.waitUntilEveryNodeOwnsRanges()
+		first, _, _ := c.readNewestCheckpoint()
+		flushTimes, longestDelay := map[int64]time.Duration{}, time.Duration(0)
+		start, startRevision := c.Now(), c.GetState().Revision
+		for ; c.Now() < start+3*time.Second; c.Sleep(5 * time.Millisecond) {
+			state := c.GetState()
+			for _, journal := range state.Journals {
+				if _, isKnown := flushTimes[journal.FlushRevision]; !isKnown && journal.FlushRevision > startRevision {
+					flushTimes[journal.FlushRevision] = c.Now()
+				}
+			}
+			for revision, flushTime := range flushTimes {
+				if revision > state.Checkpointed.Revision {
+					longestDelay = max(longestDelay, c.Now()-flushTime)
+				}
+			}
+		}
+		last, _, _ := c.readNewestCheckpoint()
+		linkCount := int(last.LinkNumber - first.LinkNumber)
+		t.Logf("%d flushes, %d checkpoints, longest delay %v", len(flushTimes), linkCount, longestDelay)
+		if len(flushTimes) < settings.NodeCount || linkCount > len(flushTimes)/2 || longestDelay > maxDelay {
+			c.Fail(check, "%d flushes caused %d checkpoints, with a delay of up to %v", len(flushTimes), linkCount, longestDelay)
+		}
+		c.loop.Stop() // The check of the reclamation would simulate minutes of an idle fleet.
+	})
+}
