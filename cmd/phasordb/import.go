@@ -209,7 +209,15 @@ func (c *importCommand) checkFlags(format importfile.Format) error {
 // streamCatalog is the collector.Catalog of a connection.
 type streamCatalog struct{ connection *client.Client }
 
-func (c streamCatalog) DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+func (c streamCatalog) DescribeStreams(ctx context.Context, names []string) ([]*series.Stream, error) {
+	streams, err := c.connection.ResolveNames(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]series.StreamID, len(streams))
+	for index, stream := range streams {
+		ids[index] = stream.ID
+	}
 	return c.connection.Describe(ctx, ids)
 }
 

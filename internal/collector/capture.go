@@ -14,8 +14,8 @@ import (
 
 // Catalog looks up streams.
 type Catalog interface {
-	// DescribeStreams has the contract of (*client.Client).Describe.
-	DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error)
+	// DescribeStreams returns the stream of each name, or nil if it does not exist.
+	DescribeStreams(ctx context.Context, names []string) ([]*series.Stream, error)
 }
 
 // CaptureOptions selects and names the device of a capture.
@@ -49,11 +49,11 @@ type CaptureReader struct {
 func NewCaptureReader(ctx context.Context, input *bufio.Reader, catalog Catalog, options CaptureOptions) (_ *CaptureReader, err error) {
 	r := &CaptureReader{ctx: ctx, prefix: strings.TrimSuffix(options.Prefix, "/")}
 	r.resolver = naming.NewImportResolver(func(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
-		ids := make([]series.StreamID, len(streams))
+		names := make([]string, len(streams))
 		for index, stream := range streams {
-			ids[index] = stream.ID
+			names[index] = stream.Name
 		}
-		stored, err := catalog.DescribeStreams(ctx, ids)
+		stored, err := catalog.DescribeStreams(ctx, names)
 		if series.HasCode(err, series.CodeForbidden) { // The importer reports it.
 			return make([]*series.Stream, len(streams)), nil
 		}

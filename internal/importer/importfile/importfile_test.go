@@ -23,8 +23,8 @@ const noon = int64(1706788800e9)
 
 type emptyCatalog struct{}
 
-func (emptyCatalog) DescribeStreams(_ context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	return make([]*series.Stream, len(ids)), nil
+func (emptyCatalog) DescribeStreams(_ context.Context, names []string) ([]*series.Stream, error) {
+	return make([]*series.Stream, len(names)), nil
 }
 
 // importResult is what an import would store and report.
