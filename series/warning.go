@@ -12,6 +12,7 @@ const (
 	WarningLostFrames      WarningCode = "lost_frames"      // The low-pass filter omits the rows whose windows lack regular samples.
 	WarningMeanOmitted     WarningCode = "mean_omitted"     // Windows of an angle have no mean, because it would read too many points.
 	WarningPartialSnapshot WarningCode = "partial_snapshot" // The interval exceeds that of the snapshot.
+	WarningConflicts       WarningCode = "conflicts"        // Runs have different values at some times, of which the result has the preferred one.
 	WarningTagsChanged     WarningCode = "tags_changed"     // A stream counts as changed because of its tags.
 )
 

@@ -15,6 +15,7 @@ type exportCommand struct {
 	selectionFlags
 	intervalFlags
 	quantityFlags
+	runFlag
 	Trigger string `placeholder:"TIME" help:"The trigger time of a COMTRADE record. The default is its first sample."`
 	Output  string `short:"o" placeholder:"FILE" help:"The file to write. The default is standard output."`
 	Format  string `placeholder:"FORMAT" help:"csv, parquet, comtrade, arrow or json. The default follows the extension of --output (.csv, .parquet, .cfg, .cff, .arrows, .json), or is csv."`
@@ -31,7 +32,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		request := export.Request{
-			Client: connection, Parameters: c.addParameters(c.buildParameters("start", c.Start, "end", c.End, "trigger", c.Trigger)),
+			Client: connection, Parameters: c.addParameters(c.buildParameters("start", c.Start, "end", c.End, "trigger", c.Trigger, "run", c.RunID)),
 			Format: format, Output: os.Stdout, IsCommand: true, ReportWarning: printQueryWarning,
 		}
 		if isStandardOutput {

@@ -26,6 +26,7 @@ type commands struct {
 	Import importCommand `cmd:"" group:"Client commands" help:"Store CSV, Parquet, Arrow and COMTRADE files, and C37.118 captures, as streams."`
 	Tag    tagCommand    `cmd:"" group:"Client commands" help:"Set or remove tags of existing streams."`
 	Export exportCommand `cmd:"" group:"Client commands" help:"Write streams, joined on time, as CSV, Parquet, Arrow or COMTRADE."`
+	Prefer preferCommand `cmd:"" group:"Client commands" help:"Choose the version of conflicting values that queries return."`
 	Delete deleteCommand `cmd:"" group:"Client commands" help:"Delete points or streams."`
 
 	Subscribe subscribeCommand `cmd:"" group:"Client commands" help:"Print the writes and deletions of streams as they happen."`

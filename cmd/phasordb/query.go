@@ -20,6 +20,7 @@ type queryCommand struct {
 	Excursions   excursionsCommand   `cmd:"" help:"Print the intervals in which each stream is above or below a threshold."`
 	Completeness completenessCommand `cmd:"" help:"Print the expected and the received points of each stream, and its gaps."`
 	Changes      changesCommand      `cmd:"" help:"Print the intervals of each stream that changed since a snapshot."`
+	Conflicts    conflictsCommand    `cmd:"" help:"Print the intervals in which each stream has several values for a time, and their runs."`
 	Streams      streamsCommand      `cmd:"" help:"List streams."`
 }
 
@@ -108,6 +109,7 @@ type pointsCommand struct {
 	queryFlags
 	intervalFlags
 	quantityFlags
+	runFlag
 	Width        string `xor:"shape" placeholder:"DURATION" help:"Print statistics for windows of this width, such as 1s, anchored at --start."`
 	MaxWindows   string `xor:"shape" placeholder:"COUNT" help:"Print statistics for at most this many windows, aligned to the tree."`
 	Mean         string `placeholder:"KIND" help:"The mean of angles: auto (the default), circular or arithmetic."`
@@ -123,7 +125,7 @@ func (c *pointsCommand) Run(ctx context.Context) error {
 	if len(c.Streams)+len(c.ID)+len(c.Quantity) == 1 && c.Prefix+c.Contains+c.Tolerance == "" && len(c.Tag) == 0 {
 		kind = single
 	}
-	parameters := c.buildParameters("start", c.Start, "end", c.End, "width", c.Width, "max_windows", c.MaxWindows, "mean", c.Mean)
+	parameters := c.buildParameters("start", c.Start, "end", c.End, "width", c.Width, "max_windows", c.MaxWindows, "mean", c.Mean, "run", c.RunID)
 	if c.CountFlagged {
 		parameters.Set("count_flagged", "true")
 	}

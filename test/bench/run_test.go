@@ -254,3 +254,10 @@ func TestVerificationDetectsChangesToStoredData(t *testing.T) {
 		t.Errorf("findings=%+v, expected 2 lost, 1 duplicate, 3 wrong and 298 checked", actual)
 	}
 }
+
+func TestSmallFormOfFleetDevices(t *testing.T) {
+	w := loadSmallForm(t, "fleet-devices", 0.003, 12*time.Second)
+	report := runOnNewCluster(t, w)
+	require.Positive(t, report.ConflictingFrames)
+	require.Len(t, report.Steps, 2)
+}

@@ -47,6 +47,9 @@ func (r *Request) writeExcursions(ctx context.Context) error {
 			}
 		}
 	}
+	if err := r.checkObservedConflicts(ctx); err != nil {
+		return err
+	}
 	return r.finishWithWarnings(writer)
 }
 

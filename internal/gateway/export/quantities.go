@@ -28,6 +28,8 @@ type dataset struct {
 	// quantities has one element for each of streams. It is nil if the query returns stored points unchanged.
 	quantities []*quantity.Quantity
 	reader     quantity.Reader
+	// pointSource reads the points if quantities is nil.
+	pointSource *client.Client
 	// excluded is set by beginScan.
 	excluded quantity.ExcludedCounts
 }
@@ -57,6 +59,7 @@ func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context
 	if isFiltered || slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
 		r.expectLateWarnings()
 	}
+	r.watchConflicts(data.listInputIDs(), cmp.Or(data.widenedInterval, data.interval))
 	ctx, err := r.reserveScan(ctx, data.streams)
 	if err == nil {
 		err = r.checkAngleUnits(ctx, data)
@@ -69,6 +72,9 @@ func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context
 
 // selectDataset is selectData for the queries that accept quantities.
 func (r *Request) selectDataset(ctx context.Context, mustExist bool) (data dataset, err error) {
+	if data.pointSource, err = r.selectPointSource(); err != nil {
+		return data, err
+	}
 	if data.reader, err = r.parseReader(); err != nil {
 		return data, err
 	}
@@ -179,7 +185,7 @@ func (r *Request) parseResampling() (_ *quantity.Resampling, err error) {
 
 func (r *Request) scanPoints(ctx context.Context, data dataset) iter.Seq2[client.Part[series.Points], error] {
 	if data.quantities == nil {
-		return r.Client.ScanRaw(ctx, data.listInputIDs(), data.interval)
+		return data.pointSource.ScanRaw(ctx, data.listInputIDs(), data.interval)
 	}
 	return appendWarnings(r, data, quantity.ConcatenateScans(len(data.quantities), func(index int) iter.Seq2[series.Points, error] {
 		return data.reader.ScanPoints(ctx, data.quantities[index], data.interval)
@@ -188,7 +194,7 @@ func (r *Request) scanPoints(ctx context.Context, data dataset) iter.Seq2[client
 
 func (r *Request) scanRows(ctx context.Context, data dataset) iter.Seq2[series.Rows, error] {
 	if data.quantities == nil {
-		return r.Client.Join(ctx, data.listInputIDs(), data.interval, data.reader.Tolerance)
+		return data.pointSource.Join(ctx, data.listInputIDs(), data.interval, data.reader.Tolerance)
 	}
 	return appendWarnings(r, data, data.reader.ScanRows(ctx, data.quantities, data.interval))
 }

@@ -65,7 +65,12 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	if err := r.checkTimeUnit(ctx, streams); err != nil {
 		return err
 	}
-	points, err := r.Client.Nearest(ctx, series.ListIDs(streams), timestamp, direction)
+	r.conflicts.isObserved.Clear() // The check of the unit can have read other points.
+	ids := series.ListIDs(streams)
+	points, err := r.Client.Nearest(ctx, ids, timestamp, direction)
+	if err == nil {
+		err = r.warnOfConflicts(ctx, r.conflicts.selectObserved(ids))
+	}
 	if err != nil {
 		return err
 	}
@@ -128,6 +133,7 @@ func (r *Request) writeCompleteness(ctx context.Context) error {
 	if err := r.reserveMemory(ctx, len(ids)*maxGaps*gapBytes); err != nil {
 		return err
 	}
+	r.watchConflicts(ids, interval)
 	reports, err := r.Client.Completeness(ctx, ids, interval, rate, maxGaps)
 	if err != nil {
 		return err

@@ -36,6 +36,8 @@ type Request struct {
 	ExpectLateWarnings func()
 
 	warnings []series.Warning
+	// conflicts is set by Kind.Run.
+	conflicts *conflictWatch
 }
 
 // Kind is a type of query.
@@ -61,10 +63,10 @@ var repeatableParameters = []string{"stream", "id", "tag", "quantity", "deletion
 
 // Kinds contains the types of query by their path in the HTTP API.
 var Kinds = map[string]Kind{
-	"raw":           {[]string{oneStream, interval, computation, resampling}, true, (*Request).writeRaw},
+	"raw":           {[]string{oneStream, interval, computation, resampling, "run"}, true, (*Request).writeRaw},
 	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, true, (*Request).writeWindows},
-	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to"}, true, (*Request).writeJoin},
-	"batch/raw":     {[]string{manyStreams, interval, computation, resampling}, false, (*Request).writeRawBatch},
+	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to run"}, true, (*Request).writeJoin},
+	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run"}, false, (*Request).writeRawBatch},
 	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, false, (*Request).writeWindowsBatch},
 	"earliest":      {[]string{manyStreams, "exclude_status"}, false, (*Request).writeEarliest},
 	"latest":        {[]string{manyStreams, "exclude_status"}, false, (*Request).writeLatest},
@@ -72,6 +74,7 @@ var Kinds = map[string]Kind{
 	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, false, (*Request).writeExcursions},
 	"completeness":  {[]string{manyStreams, interval, "rate max_gaps", "exclude_status"}, false, (*Request).writeCompleteness},
 	"changes":       {[]string{manyStreams, interval, "since"}, false, (*Request).writeChanges},
+	"conflicts":     {[]string{manyStreams, interval}, false, (*Request).writeConflicts},
 	"streams":       {[]string{manyStreams, "quantity search limit after after_id unknown"}, false, (*Request).writeStreams},
 }
 
@@ -91,16 +94,15 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 	if value := request.Parameters.Get("time_format"); value != "" && value != "ns" && value != "rfc3339" {
 		return invalidf("time_format=%.32q, expected ns or rfc3339", value)
 	}
-	if !request.Parameters.Has("snapshot") {
-		return k.run(request, ctx)
+	running := *request
+	if request.Parameters.Has("snapshot") {
+		view, err := request.Client.OpenSnapshot(ctx, request.Parameters.Get("snapshot"))
+		if err != nil {
+			return err
+		}
+		running.Client = view
 	}
-	view, err := request.Client.OpenSnapshot(ctx, request.Parameters.Get("snapshot"))
-	if err != nil {
-		return err
-	}
-	snapshotRequest := *request
-	snapshotRequest.Client = view
-	return k.run(&snapshotRequest, ctx)
+	return running.runWithConflictWatch(ctx, k.run)
 }
 
 // CheckParameters rejects unknown and repeated names, which would otherwise be ignored.

@@ -27,10 +27,10 @@ func (r *Request) parseStatusMask() (uint32, error) {
 	}
 }
 
-// keepsFlaggedSamples reports whether the request turns the exclusion off.
+// keepsFlaggedSamples reports whether the request turns the exclusion off, or reads a run, whose status words are its own.
 func (r *Request) keepsFlaggedSamples() bool {
 	mask, err := r.parseStatusMask()
-	return err == nil && mask == 0 && r.Parameters.Has("exclude_status")
+	return err == nil && mask == 0 && r.hasAnyParameter("exclude_status", "run")
 }
 
 // countExcluded adds a warning for each status stream that excludes samples or that a snapshot lacks, and sets data.excluded.

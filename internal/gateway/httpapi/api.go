@@ -97,6 +97,7 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"DELETE /v1/snapshots/{name}": a.handleDeleteSnapshot,
 		"GET /v1/deletions":           a.bufferBody(a.newDeletionsHandler(export.ListDeletions)),
 		"POST /v1/deletions/undo":     a.bufferBody(a.newDeletionsHandler(export.UndoDeletions)),
+		"POST /v1/conflicts/prefer":   a.bufferBody(a.limitWriters(a.handlePreferRun)),
 		"PUT /v1/deletions/period":    a.bufferBody(a.handleSetUndoPeriod),
 		"POST /v1/backups":            a.bufferBody(a.handleBackup),
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 const (
@@ -33,6 +35,9 @@ type expensiveRequest struct {
 	route, query, body string
 	concurrency        int
 }
+
+// repeatedRun is in conflict at each time of the stream "repeated".
+var repeatedRun = series.MakeRunID(2, 0)
 
 // listExpensiveRequests returns requests for every route, in an order in which each has data to work on.
 func listExpensiveRequests(backupURL string) []expensiveRequest {
@@ -65,6 +70,8 @@ func listExpensiveRequests(backupURL string) []expensiveRequest {
 		{"GET /v1/excursions", wide + "&above=2", "", 1},
 		{"GET /v1/completeness", wide + "&rate=120", "", 1},
 		{"GET /v1/changes", wide + "&since=empty", "", 1},
+		{"GET /v1/conflicts", wide, "", 1},
+		{"POST /v1/conflicts/prefer", "stream=repeated&run=" + repeatedRun.String(), "", 1},
 		{"GET /v1/streams", "search=v", "", 4},
 		{"POST /v1/snapshots", "", `{"name":"full"}`, 1},
 		{"PATCH /v1/streams", wide, `{"tags":{"site":"a"}}`, 1},
@@ -158,6 +165,12 @@ func TestExpensiveRequestsToEveryEndpointDoNotStarveLiveWrites(t *testing.T) {
 	require.Empty(t, untestedRoutes)
 
 	s := startTestServer(t, localcluster.Config{NodeCount: 2, CommandPrefix: []string{"env", "GOMAXPROCS=2"}})
+	times := make([]int64, 200_000)
+	for index := range times {
+		times[index] = int64(index)
+	}
+	clustertest.WriteRun(t, s.client, series.MakeRunID(1, 0), "repeated", times, make([]float64, len(times)))
+	clustertest.WriteRun(t, s.client, repeatedRun, "repeated", times, slices.Repeat([]float64{1}, len(times)))
 	takeMaxDuration := startLiveWrites(t, s.client)
 	url := s.cluster.Processes(localcluster.RoleNode)[0].HTTPURL
 	for _, request := range requests {

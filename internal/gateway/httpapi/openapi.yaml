@@ -46,6 +46,7 @@ paths:
         - $ref: '#/components/parameters/resampling_rate'
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/run'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -113,6 +114,7 @@ paths:
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/trigger'
         - $ref: '#/components/parameters/apply_to'
+        - $ref: '#/components/parameters/run'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -145,6 +147,7 @@ paths:
         - $ref: '#/components/parameters/resampling_rate'
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/run'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -309,6 +312,50 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Changes'}}
             text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/conflicts:
+    get:
+      operationId: listConflicts
+      summary: The intervals in which runs have different values for a time
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/snapshot'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Conflicts'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/conflicts/prefer:
+    post:
+      operationId: preferRun
+      summary: Make queries return the values of one run in the selected conflicts
+      parameters:
+        - {name: run, in: query, required: true, schema: {type: string}, description: The ID of the run.}
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+      responses:
+        '200':
+          description: The preference is durable.
+          content:
+            application/json:
+              schema: {type: object, required: [point_count], properties: {point_count: {type: integer, format: int64}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/subscribe:
     get:
@@ -835,6 +882,11 @@ components:
       in: query
       schema: {type: string}
       description: Selects the deletions that were made at or after this time.
+    run:
+      name: run
+      in: query
+      schema: {type: string}
+      description: The ID of a run, whose stored points are returned instead of the preferred ones.
     snapshot:
       name: snapshot
       in: query
@@ -990,6 +1042,23 @@ components:
               name: {type: string}
               start: {type: integer, format: int64}
               end: {type: integer, format: int64}
+    Conflicts:
+      type: object
+      required: [conflicts]
+      properties:
+        conflicts:
+          type: array
+          items:
+            type: object
+            required: [name, start, end, count, runs]
+            properties:
+              name: {type: string}
+              start: {type: integer, format: int64}
+              end: {type: integer, format: int64}
+              count: {type: integer, format: int64}
+              runs:
+                type: array
+                items: {type: object, required: [id, preferred], properties: {id: {type: string}, preferred: {type: boolean}}}
     Excursions:
       type: object
       additionalProperties: false
@@ -1003,7 +1072,7 @@ components:
         type: object
         required: [code, message]
         properties:
-          code: {type: string, enum: [bad_status, flagged_samples, not_evaluated, unpaired_points, lost_frames, mean_omitted, partial_snapshot, tags_changed]}
+          code: {type: string, enum: [bad_status, flagged_samples, not_evaluated, unpaired_points, lost_frames, mean_omitted, partial_snapshot, conflicts, tags_changed]}
           name: {type: string}
           count: {type: integer, format: int64}
           message: {type: string}

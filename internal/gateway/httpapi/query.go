@@ -145,7 +145,7 @@ type replyBody struct {
 	holdDeadline time.Time
 	// hasTrailers says that the reply has started before its warnings were known.
 	hasTrailers bool
-	// messages has the first maxWarningHeaders warnings.
+	// messages has the warning of conflicts, and the first maxWarningHeaders others.
 	messages []string
 }
 
@@ -185,7 +185,9 @@ func (b *replyBody) finishReply(buffer *bufio.Writer) error {
 
 func (b *replyBody) addWarning(warning series.Warning) {
 	b.warningCount++
-	if b.warningCount <= maxWarningHeaders {
+	if warning.Code == series.WarningConflicts { // A query has at most one, and adds it late.
+		b.messages = slices.Insert(b.messages, 0, warning.Message)
+	} else if b.warningCount <= maxWarningHeaders {
 		b.messages = append(b.messages, warning.Message)
 	}
 	if !b.isStarted {

@@ -15,7 +15,7 @@ func (a *api) limitWriters(handler handlerFunc) handlerFunc {
 		ctx, cancel := context.WithTimeout(request.Context(), queueTimeout)
 		defer cancel()
 		if a.requestWriters.Acquire(ctx, 1) != nil {
-			return series.Errorf(series.CodeOverloaded, "%d deletions or updates of tags are in progress", maxRequestWriters)
+			return series.Errorf(series.CodeOverloaded, "%d deletions, updates of tags or preferences are in progress", maxRequestWriters)
 		}
 		defer a.requestWriters.Release(1)
 		return handler(response, request)

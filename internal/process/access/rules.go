@@ -21,8 +21,11 @@ var (
 	admins    = rule{security.ScopeAdmin}
 )
 
-// updateTagsPattern also needs the scope read, because the request selects streams and reads their tags.
-const updateTagsPattern = "PATCH /v1/streams"
+// These patterns also need the scope read, because their requests select streams and read them.
+const (
+	updateTagsPattern = "PATCH /v1/streams"
+	preferRunPattern  = "POST /v1/conflicts/prefer"
+)
 
 // rules maps http.ServeMux patterns to rules, for the servers of all roles.
 var rules = addQueryRules(map[string]rule{
@@ -59,6 +62,7 @@ var rules = addQueryRules(map[string]rule{
 	"POST /api/v2/write": writers,
 	"POST /write":        writers,
 	updateTagsPattern:    writers,
+	preferRunPattern:     writers,
 	"DELETE /v1/points":  deleters,
 	"DELETE /v1/streams": deleters,
 	transport.WritePath:  producers, // audit.WriteAuthorizer checks the scope of each mutation.
@@ -74,7 +78,7 @@ var rules = addQueryRules(map[string]rule{
 
 // queryNames are the queries of the HTTP API. One that is missing here needs the scope admin.
 var queryNames = []string{"raw", "windows", "join", "batch/raw", "batch/windows", "earliest", "latest", "nearest",
-	"excursions", "completeness", "changes", "streams"}
+	"excursions", "completeness", "changes", "conflicts", "streams"}
 
 func addQueryRules(table map[string]rule) map[string]rule {
 	for _, name := range queryNames {
@@ -95,7 +99,7 @@ var matcher = func() *http.ServeMux {
 func findRule(request *http.Request) (_ rule, needsRead bool) {
 	_, pattern := matcher.Handler(request)
 	if found, ok := rules[pattern]; ok {
-		return found, pattern == updateTagsPattern
+		return found, pattern == updateTagsPattern || pattern == preferRunPattern
 	}
 	return admins, false
 }

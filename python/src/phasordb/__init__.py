@@ -1,6 +1,6 @@
 """A client of the PhasorDB HTTP API, on pyarrow and pandas."""
 
-from ._client import ChangedInterval, Client, Snapshot, Stream
+from ._client import ChangedInterval, Client, Conflict, ConflictingRun, Snapshot, Stream
 from ._errors import PhasorDBError
 from ._subscription import Batch, Deletion, Points, Subscription
 
@@ -8,6 +8,8 @@ __all__ = [
     "Batch",
     "ChangedInterval",
     "Client",
+    "Conflict",
+    "ConflictingRun",
     "Deletion",
     "PhasorDBError",
     "Points",

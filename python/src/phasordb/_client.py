@@ -59,6 +59,21 @@ class ChangedInterval(TypedDict):
     end: int
 
 
+class ConflictingRun(TypedDict):
+    id: str
+    preferred: bool
+
+
+class Conflict(TypedDict):
+    """The interval [start, end) of a stream, in Unix nanoseconds, in which runs differ at `count` times."""
+
+    name: str
+    start: int
+    end: int
+    count: int
+    runs: list[ConflictingRun]
+
+
 def load_token() -> str | None:
     if path := os.environ.get("PHASORDB_TOKEN_FILE"):
         return pathlib.Path(path).read_text().strip()
@@ -212,6 +227,16 @@ class Client:
     def list_changes(self, since: str, **parameters: Unpack[Query]) -> list[ChangedInterval]:
         """Return intervals that cover every write and deletion after the snapshot `since`."""
         return cast(list[ChangedInterval], self.query_json("changes", since=since, **parameters)["changes"])
+
+    def list_conflicts(self, **parameters: Unpack[Query]) -> list[Conflict]:
+        """Return the intervals in which a stream has several values for a time. `read_frame(run=...)` reads each."""
+        return cast(list[Conflict], self.query_json("conflicts", **parameters)["conflicts"])
+
+    def prefer_run(self, run: str, **selection: Unpack[IntervalSelection]) -> int:
+        """Make queries return the values of `run` in the selected conflicts, and return their number."""
+        body = encode_form({**selection, "run": run})
+        reply = self._transport.send_request("POST", "/v1/conflicts/prefer", body, is_idempotent=False)
+        return int(json.loads(reply)["point_count"])
 
     def subscribe(self, *, cursor: str | None = None, **selection: Unpack[Selection]) -> Subscription:
         """Deliver, at least once, the writes and deletions that follow this call or `cursor`."""

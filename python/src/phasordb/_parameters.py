@@ -41,6 +41,7 @@ class QuantityQuery(Query, total=False):
 
 
 class PointQuery(QuantityQuery, total=False):
+    run: str
     rate: float
     interpolation: Literal["auto", "mean", "lowpass", "linear", "previous"]
     max_gap: Duration

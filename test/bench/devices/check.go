@@ -49,8 +49,26 @@ func (f *Fleet) Verify(ctx context.Context) error {
 
 // readVersions returns the answer of an ordinary query, and the runs that conflict.
 func (f *Fleet) readVersions(ctx context.Context, device int) (preferred version, alternates []version, err error) {
-	preferred, err = f.client.RawMany(ctx, f.listStreamIDs(device), series.AllTime)
-	return preferred, nil, err
+	ids := f.listStreamIDs(device)
+	conflicts, err := f.client.Conflicts(ctx, ids, series.AllTime)
+	if err != nil {
+		return nil, nil, err
+	}
+	isRead := map[series.RunID]bool{}
+	for _, conflict := range slices.Concat(conflicts...) {
+		for _, run := range conflict.Runs {
+			if isRead[run] {
+				continue
+			}
+			alternate, err := f.client.WithRun(run).RawMany(ctx, ids, series.AllTime)
+			if err != nil {
+				return nil, nil, err
+			}
+			isRead[run], alternates = true, append(alternates, alternate)
+		}
+	}
+	preferred, err = f.client.RawMany(ctx, ids, series.AllTime)
+	return preferred, alternates, err
 }
 
 // deviceComparison compares the stored frames of one device with those that it sent.

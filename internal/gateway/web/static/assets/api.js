@@ -67,6 +67,9 @@ export function encodeParameters(parameters) {
 /** @param {Response} response */
 export const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
 
+/** @param {string} warning The result of getWarning. */
+export const warnsOfConflicts = (warning) => warning.startsWith('"conflicting values');
+
 /** @returns {never} */
 function throwNoReply() {
   throw new ApiError("unavailable", `No reply from ${location.host}. Every other node also serves this page.`, true);

@@ -2,7 +2,7 @@
 
 /** @import {Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
-import { fetchJson } from "./api.js";
+import { fetchJson, warnsOfConflicts } from "./api.js";
 import { getSpan } from "./time.js";
 import { createPointTrace, createWindowTrace, summarizeTrace } from "./trace.js";
 
@@ -56,6 +56,7 @@ export async function fetchQuantityTrace(quantity, view, { maxWindows, maxPoints
   const windows = await fetchJson("windows", { ...parameters, width }, signal);
   const trace = createWindowTrace({ ...windows, width }, view);
   const omittedCount = [...windows.warning.matchAll(/"omitted the (\d+) /g)].reduce((sum, match) => sum + Number(match[1]), 0);
-  if (summarizeTrace(trace, view).count > maxPoints) return { ...trace, omittedCount };
-  return { ...createPointTrace(await fetchJson("raw", parameters, signal), view), omittedCount };
+  const hasConflicts = warnsOfConflicts(windows.warning);
+  if (summarizeTrace(trace, view).count > maxPoints) return { ...trace, omittedCount, hasConflicts };
+  return { ...createPointTrace(await fetchJson("raw", parameters, signal), view), omittedCount, hasConflicts };
 }

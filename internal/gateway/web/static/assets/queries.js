@@ -3,7 +3,7 @@
 /** @import {Parameters, Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
 /** @import {PointsReply, Trace, WindowsReply} from "./trace.js" */
-import { fetchJson } from "./api.js";
+import { fetchJson, warnsOfConflicts } from "./api.js";
 import { fetchQuantityTrace, isQuantity } from "./quantities.js";
 import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
 import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
@@ -11,6 +11,7 @@ import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, r
 // The data on each side of the view, as a fraction of it, lets lines reach the edges.
 const MARGIN = 0.25;
 const MAX_POINTS_PER_WINDOW = 2;
+const CONFLICT_MESSAGE = "Some times in or beside this view have conflicting values. The plots show the preferred ones, and “phasordb query conflicts” lists the others.";
 
 /** @param {Stream[]} streams */
 export const listIds = (streams) => streams.map((stream) => stream.id);
@@ -39,7 +40,8 @@ export async function fetchTraces(streams, view, widthPixels, showsFlagged, sign
     if (outcome.status === "fulfilled") traces.set(quantities[index].id, outcome.value);
     else failures.push(outcome.reason);
   }
-  return { traces, warning, failures };
+  const hasConflicts = [...traces.values()].some((trace) => trace.hasConflicts);
+  return { traces, warning: hasConflicts ? `${CONFLICT_MESSAGE} ${warning}` : warning, failures };
 }
 
 /**
@@ -74,6 +76,7 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
   ]);
   const goodTimes = new Map(flaggedIds.map((id, index) => [id, new Set(goodPoints.streams[index].times)]));
   sparseIds.forEach((id, index) => traces.set(id, { ...createPointTrace(points.streams[index], view, goodTimes.get(id), showsFlagged), showsFlagged }));
+  for (const trace of traces.values()) trace.hasConflicts = warnsOfConflicts(windows.warning);
   // The traces show what the other warnings say.
   const uncertainFlags = Array.from(windows.warning.matchAll(/"the (result may include flagged samples(?:[^"\\]|\\.)*)"/g), (match) => `The ${match[1]}.`);
   return { traces, warning: uncertainFlags.join(" ") };

@@ -15,6 +15,7 @@
  * @property {Sample[]} samples In time order.
  * @property {number} maxDistance Samples whose starts are more nanoseconds apart have a gap between them.
  * @property {number} [omittedCount] The samples that a quantity omits for their status.
+ * @property {boolean} [hasConflicts] The query of the trace has covered a time with several values.
  * @property {boolean} [showsFlagged] The statistics include the flagged points.
  * @property {bigint} [minimumTime] The time of the minimum in view, which is loaded after the samples.
  */
