@@ -6,15 +6,17 @@ import subprocess
 
 import pytest
 
+import phasordb
+
 FIRST_SECOND = 1_700_000_000
 
 
-def encode_frame(frame_type, second, body):
+def encode_frame(frame_type: int, second: int, body: bytes) -> bytes:
     frame = struct.pack(">BBHHII", 0xAA, frame_type << 4 | 1, len(body) + 16, 1, second, 0) + body
     return frame + struct.pack(">H", binascii.crc_hqx(frame, 0xFFFF))
 
 
-def encode_capture(frequencies_by_second):
+def encode_capture(frequencies_by_second: list[tuple[int, float]]) -> bytes:
     """Return the frames of a station without phasors, at one frame each second."""
     configuration = struct.pack(">IH16sHHHHHHHh", 1_000_000, 1, b"PMU".ljust(16), 1, 0xF, 0, 0, 0, 0, 0, 1)
     data = [
@@ -24,7 +26,7 @@ def encode_capture(frequencies_by_second):
     return encode_frame(3, FIRST_SECOND, configuration) + b"".join(data)
 
 
-def test_list_read_and_prefer(client, name):
+def test_list_read_and_prefer(client: phasordb.Client, name: str) -> None:
     capture = encode_capture([(0, 60), (1, 61), (1, 59), (2, 58)])
     subprocess.run(["phasordb", "import", "-", "--prefix", name], input=capture, check=True)
     stream = f"{name}/PMU/frequency"
