@@ -353,3 +353,23 @@ func requireRefusedBackupAfterReturn(t *testing.T, prepareOriginal func(c *testC
 	_, err = c.ConnectClient(t.Context()).BackUpData(t.Context(), destination)
 	require.ErrorContains(t, err, "that this cluster does not continue")
 }
+
+func TestRestoreRefusesACopyWithoutAnObjectBelowTheRoots(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, RangeCount: 1})
+	connection := c.ConnectClient(t.Context())
+	c.writeNoise(connection, "a", 0, 100_000)
+	first := c.listFlushedObjects()
+	c.writeNoise(connection, "b", 0, 100_000)
+	flushed := c.LoadConfigStore(t.Context()).Snapshot()
+	waitUntil(t, "a checkpoint has the flush", func() bool { return c.checkSavedFlushes(flushed) == nil })
+	c.Apply(c.Kill, localcluster.NodeName(0))
+	copied := c.snapshotObjects()
+	for _, path := range first {
+		require.NoError(t, os.RemoveAll(strings.Replace(path, c.GetObjectDirectory(), copied, 1)))
+	}
+	output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "restore", "--etcd", c.startSpareConfigStore(),
+		"--object-store", localcluster.FileURL(copied), "--replica-timeout", "1s").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "lacks objects of 1 ranges")
+	require.NotContains(t, string(output), "lacks the roots")
+}

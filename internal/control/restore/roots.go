@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -16,11 +17,22 @@ const maxConcurrentRanges = 32
 // stored, the object store's own checkpoint. That happens if the store is a snapshot from before base.
 // A range that is incomplete in stored too stays as it is, so that its queries fail until it is repaired.
 func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State) (_ *cluster.State, risks []string, _ error) {
+	isMoved, err := r.isStoreMoved(ctx, stored)
+	if err != nil {
+		return nil, nil, err
+	}
 	verified := base.Clone()
 	presence := r.newPresenceCheck()
-	var revertedCount, damagedCount atomic.Int64
-	err := r.scheduler.ForEach(ctx, len(base.Ranges), maxConcurrentRanges, func(ctx context.Context, index int) error {
+	var revertedCount, damagedCount, incompleteCount atomic.Int64
+	err = r.scheduler.ForEach(ctx, len(base.Ranges), maxConcurrentRanges, func(ctx context.Context, index int) error {
 		fallback := stored.Ranges[index]
+		if isMoved {
+			if err := presence.CheckChanges(ctx, fallback.Root, nil); series.HasCode(err, series.CodeDataLoss) {
+				incompleteCount.Add(1)
+			} else if err != nil {
+				return err
+			}
+		}
 		err := presence.CheckChanges(ctx, base.Ranges[index].Root, fallback.Root)
 		if !series.HasCode(err, series.CodeDataLoss) {
 			return err
@@ -44,7 +56,19 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	if count := damagedCount.Load(); count > 0 {
 		risks = append(risks, fmt.Sprintf("the object store lacks the roots of %d ranges, which stay unreadable until 'phasordb verify' repairs them", count))
 	}
+	if count := incompleteCount.Load(); count > 0 {
+		risks = append(risks, fmt.Sprintf("no node has used this --object-store, and it lacks objects of %d ranges, as an incomplete copy does", count))
+	}
 	return verified, risks, nil
+}
+
+// isStoreMoved is false for a data backup, which has no replicas, and at format version 4, whose nodes may have recorded no location in the store.
+func (r *restorer) isStoreMoved(ctx context.Context, stored *cluster.State) (bool, error) {
+	if r.config.StoreLocationDigest == "" || len(stored.Replicas) == 0 || !stored.Permits(cluster.FormatVersion5) {
+		return false, nil
+	}
+	isUsed, err := storeidentity.IsUsedLocation(ctx, r.objects, r.config.StoreLocationDigest)
+	return !isUsed, err
 }
 
 // canReplayFlushes reports whether the journals still hold each flush of base that stored lacks, and no snapshot needs its objects.

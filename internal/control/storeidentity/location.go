@@ -8,9 +8,15 @@ import (
 	"path"
 	"slices"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const locationRecordingTimeout = 10 * time.Second
+const (
+	locationRecordingTimeout = 10 * time.Second
+	// locationPrefix and a digest name an object whose content has no meaning.
+	locationPrefix = "location-"
+)
 
 // LocationRegistry is the part of *configstore.Store that holds results of DigestLocation.
 type LocationRegistry interface {
@@ -52,8 +58,26 @@ func (c *Confirmation) RecordLocation(ctx context.Context) error {
 	ctx, cancel := c.dependencies.Scheduler.WithTimeout(ctx, locationRecordingTimeout)
 	defer cancel()
 	known, err := c.dependencies.Locations.ListStoreLocations(ctx)
-	if err != nil || (len(c.previousLocations) == 0 && slices.Contains(known, c.dependencies.LocationDigest)) {
+	if err == nil && (len(c.previousLocations) > 0 || !slices.Contains(known, c.dependencies.LocationDigest)) {
+		err = c.dependencies.Locations.AddStoreLocation(ctx, c.dependencies.LocationDigest, c.previousLocations)
+	}
+	if err != nil {
 		return err
 	}
-	return c.dependencies.Locations.AddStoreLocation(ctx, c.dependencies.LocationDigest, c.previousLocations)
+	if isUsed, err := IsUsedLocation(ctx, c.dependencies.Objects, c.dependencies.LocationDigest); isUsed || err != nil {
+		return err
+	}
+	if err := c.dependencies.Objects.Put(ctx, locationPrefix+c.dependencies.LocationDigest, []byte{0}); err != nil || len(c.previousLocations) == 0 {
+		return err
+	}
+	var obsolete []string
+	for _, digest := range c.previousLocations {
+		obsolete = append(obsolete, locationPrefix+digest)
+	}
+	return c.dependencies.Objects.Delete(ctx, obsolete)
+}
+
+// IsUsedLocation reports whether a node has confirmed objects at the location digest. Unlike the registry, that survives the loss of etcd.
+func IsUsedLocation(ctx context.Context, objects objectstore.Store, digest string) (bool, error) {
+	return hasObject(ctx, objects, locationPrefix+digest)
 }

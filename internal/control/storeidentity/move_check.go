@@ -39,8 +39,8 @@ func (m *moveCheck) waitForResult(ctx context.Context) error {
 	}
 	m.finished = nil
 	if series.HasCode(m.err, series.CodeDataLoss) {
-		return fmt.Errorf("%w: --object-store has changed, and the new store lacks an object (%w); complete the copy, or repair the previous "+
-			"store first; if that is lost, run 'phasordb restore --replace --accept-data-loss' with the same --object-store", ErrWrongStore, m.err)
+		return fmt.Errorf("%w: --object-store has changed, and the new store lacks the last flush or an earlier object (%w); "+
+			"complete the copy, or repair the previous store first; if that is lost, run 'phasordb restore --replace --accept-data-loss' with the same --object-store", ErrWrongStore, m.err)
 	}
 	return m.err
 }

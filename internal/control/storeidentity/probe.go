@@ -25,7 +25,11 @@ func WriteProbe(ctx context.Context, scheduler task.Scheduler, objects objectsto
 
 // IsIn reports whether objects has the probe.
 func (p Probe) IsIn(ctx context.Context, objects objectstore.Store) (bool, error) {
-	_, err := objects.ReadAt(ctx, p.formatName(), 0, 1)
+	return hasObject(ctx, objects, p.formatName())
+}
+
+func hasObject(ctx context.Context, objects objectstore.Store, name string) (bool, error) {
+	_, err := objects.ReadAt(ctx, name, 0, 1)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
 	}
