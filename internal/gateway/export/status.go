@@ -44,7 +44,10 @@ func (r *Request) countExcluded(ctx context.Context, data *dataset) (err error) 
 			r.addWarning(warning)
 		}
 	}
-	data.excluded, err = data.reader.CountExcluded(ctx, data.quantities, cmp.Or(data.widenedInterval, data.interval))
+	interval := cmp.Or(data.widenedInterval, data.interval)
+	if data.excluded, err = data.reader.CountExcluded(ctx, data.quantities, interval); err == nil {
+		err = data.reader.WaitForStatusWords(ctx, data.quantities, interval, data.excluded)
+	}
 	if r.keepsFlaggedSamples() { // Only count_flagged needs the counts.
 		return err
 	}

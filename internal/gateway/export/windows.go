@@ -97,7 +97,8 @@ func (r *Request) scanSummaries(ctx context.Context, data dataset, grid quantity
 	starts = append(starts, len(ids))
 	scanGroup := func(ctx context.Context, group int) windowParts {
 		return func(yield func(client.Part[[]quantity.FilteredWindow], error) bool) {
-			start := starts[group]
+			start, grid := starts[group], grid
+			grid.Interval = data.quantities[start].LimitInterval(grid.Interval)
 			for part, err := range source.ScanWindows(ctx, ids[start:starts[group+1]], grid.Interval, grid.Width) {
 				result := client.Part[[]quantity.FilteredWindow]{StreamIndex: start + part.StreamIndex}
 				if err == nil && isFiltered(start) {

@@ -86,7 +86,7 @@ func (q *Quantity) splitCalibration() (*Quantity, Calibration) {
 		return nil, identityCalibration
 	}
 	stored := FromStream(source.stream)
-	stored.inputs[0].status = source.status
+	stored.inputs[0].status, stored.inputs[0].liveEnd = source.status, source.liveEnd
 	return stored, source.calibration
 }
 

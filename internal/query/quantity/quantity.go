@@ -23,6 +23,7 @@ type Source interface {
 	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]
 	Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error)
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)
+	Latest(context.Context, []series.StreamID) ([]*series.Point, error)
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)
 	// ScanExcursions is called only with series.Threshold.UsesStoredValues.
 	ScanExcursions(context.Context, []series.StreamID, series.Interval, series.Threshold) iter.Seq2[series.Part[[]series.Excursion], error]
@@ -61,6 +62,8 @@ type input struct {
 	// parentStatus is set instead of status for a status stream at a shorter prefix or below the name, which may be that of another device.
 	// With hasStatusColumn, both can be set.
 	parentStatus series.Stream
+	// liveEnd is the time from which samples are excluded, because their status words may not be stored yet.
+	liveEnd int64
 }
 
 func (i *input) hasStatus() bool { return i.status.Name != "" }
@@ -74,7 +77,7 @@ func FromStream(stream series.Stream) *Quantity {
 
 func (q *Quantity) addInput(stream series.Stream) term {
 	index := len(q.inputs)
-	q.inputs = append(q.inputs, &input{stream: stream, fullTurn: angle.InferFullTurn(stream), calibration: identityCalibration})
+	q.inputs = append(q.inputs, &input{stream: stream, fullTurn: angle.InferFullTurn(stream), calibration: identityCalibration, liveEnd: series.EndOfTime})
 	return term{
 		unit: stream.Tags["unit"], side: parseSide(stream), input: q.inputs[index], summands: []*input{q.inputs[index]},
 		computeReals: func(columns [][]float64) []float64 { return columns[index] },

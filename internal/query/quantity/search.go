@@ -65,6 +65,9 @@ func NewStreamSearch(ctx context.Context, source Source, ids []series.StreamID, 
 	}
 	reader := Reader{Source: source, StatusMask: BadStatusMask}
 	excluded, err := reader.CountExcluded(ctx, quantities, interval)
+	if err == nil {
+		err = reader.WaitForStatusWords(ctx, quantities, interval, excluded)
+	}
 	return &Search{Reader: reader, Quantities: quantities, Interval: interval, Threshold: threshold, Excluded: excluded}, err
 }
 
@@ -141,7 +144,7 @@ func (s *Search) scanExcursions(ctx context.Context, index int, threshold series
 			yield(nil, err)
 			return
 		}
-		for part, err := range s.Reader.Source.ScanExcursions(ctx, []series.StreamID{stored.Stream.ID}, s.Interval, threshold) {
+		for part, err := range s.Reader.Source.ScanExcursions(ctx, []series.StreamID{stored.Stream.ID}, stored.LimitInterval(s.Interval), threshold) {
 			if err == nil {
 				part.Data, err = s.Reader.filterExcursions(ctx, stored, part.Data, threshold)
 			}
