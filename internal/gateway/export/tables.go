@@ -165,7 +165,7 @@ func toWindowRows(windows []quantity.FilteredWindow, columnCount int, keepsFlagg
 	for _, filtered := range windows {
 		window := filtered.Window
 		if keepsFlagged {
-			window = filtered.Stored
+			window = *filtered.Stored
 		}
 		if window.Count+window.NonFinite == 0 && columnCount < len(windowColumns) {
 			continue

@@ -26,7 +26,7 @@ const (
 type FilteredWindow struct {
 	series.Window
 	// Stored includes the excluded samples.
-	Stored        series.Window
+	Stored        *series.Window
 	ExcludedCount uint64
 }
 
@@ -34,7 +34,7 @@ type FilteredWindow struct {
 func KeepWindows(windows []series.Window) []FilteredWindow {
 	results := make([]FilteredWindow, len(windows))
 	for index, window := range windows {
-		results[index] = FilteredWindow{Window: window, Stored: window}
+		results[index] = FilteredWindow{Window: window, Stored: &windows[index]}
 	}
 	return results
 }
@@ -58,7 +58,7 @@ func (r Reader) FilterWindows(ctx context.Context, stored *Quantity, grid Window
 	}
 	results := make([]FilteredWindow, len(windows))
 	for index, window := range filtered { // Points can arrive between the requests.
-		results[index] = FilteredWindow{window, windows[index], countPoints(windows[index]) - min(countPoints(window), countPoints(windows[index]))}
+		results[index] = FilteredWindow{window, &windows[index], countPoints(windows[index]) - min(countPoints(window), countPoints(windows[index]))}
 	}
 	return results, nil
 }
