@@ -92,7 +92,6 @@ linters:
             - github.com/phasordb/phasordb/internal/cluster
             - github.com/phasordb/phasordb/internal/storage
             - github.com/phasordb/phasordb/internal/journal
-            - github.com/phasordb/phasordb/internal/formats/table
             - github.com/phasordb/phasordb/internal/formats/textformat
         server:
           list-mode: lax

@@ -27,6 +27,8 @@ type Storage struct {
 	Objects   objectstore.Store
 	// VisitObjectIndexes has the contract of (*tree.Store).VisitObjectIndexes.
 	VisitObjectIndexes func(ctx context.Context, names []string, visit func([]*tree.ObjectIndex) error) error
+	// EncodeParquet is table.EncodeParquet, which the simulation cannot run.
+	EncodeParquet func(context.Context, series.Stream, series.Points) ([]byte, error)
 }
 
 // Result describes the saved files.
@@ -50,7 +52,7 @@ func SaveLeaves(ctx context.Context, storage Storage, rangeIndex uint32, verifie
 	ids := slices.SortedFunc(maps.Keys(lost.byID), func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) })
 	var pointCount atomic.Uint64
 	err := storage.Scheduler.ForEach(ctx, len(ids), maxConcurrentStreams, func(ctx context.Context, index int) error {
-		saver := &streamSaver{objects: storage.Objects, prefix: prefix, stream: lost.byID[ids[index]], files: map[string]*series.Points{}}
+		saver := &streamSaver{Storage: storage, prefix: prefix, stream: lost.byID[ids[index]], files: map[string]*series.Points{}}
 		err := saver.saveExtents(ctx)
 		pointCount.Add(saver.savedCount)
 		return err

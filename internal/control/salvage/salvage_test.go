@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/formats/columnar"
+	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
@@ -108,7 +109,7 @@ func (r *testRange) saveLeaves() map[string]map[string]string {
 	verified := new(tree.Verification)
 	require.NoError(r, r.trees.VerifyRange(r.Context(), 7, r.root, verified))
 	require.NotEmpty(r, verified.Damages)
-	result, err := SaveLeaves(r.Context(), Storage{task.System, r.objects, r.trees.VisitObjectIndexes}, 7, verified)
+	result, err := SaveLeaves(r.Context(), Storage{task.System, r.objects, r.trees.VisitObjectIndexes, table.EncodeParquet}, 7, verified)
 	require.NoError(r, err)
 	streams, files := map[string]map[string]string{}, r.readObjects("salvage/")
 	for _, name := range slices.Sorted(maps.Keys(files)) {

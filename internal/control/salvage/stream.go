@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
@@ -21,9 +19,9 @@ const maxBufferedPoints = 1 << 20
 
 // streamSaver writes the files of one stream.
 type streamSaver struct {
-	objects objectstore.Store
-	prefix  string
-	stream  *lostStream
+	Storage
+	prefix string
+	stream *lostStream
 	// undecided has the points whose times a later extent can also have.
 	undecided []foundPoint
 	// files has the unsaved points by their directory below prefix.
@@ -61,7 +59,7 @@ func (s *streamSaver) saveExtents(ctx context.Context) error {
 }
 
 func (s *streamSaver) readExtent(ctx context.Context, extent *leafExtent) error {
-	data, err := s.objects.ReadAt(ctx, extent.object, extent.offset, extent.SizeBytes)
+	data, err := s.Objects.ReadAt(ctx, extent.object, extent.offset, extent.SizeBytes)
 	if errors.Is(err, objectstore.ErrNotFound) { // It was garbage.
 		return nil
 	} else if err != nil {
@@ -129,11 +127,13 @@ func (s *streamSaver) addPoint(directory string, time int64, value float64) {
 }
 
 func (s *streamSaver) saveFiles(ctx context.Context) error {
+	stream := s.stream.Stream
+	stream.Name = cmp.Or(stream.Name, "unnamed")
 	for _, directory := range slices.Sorted(maps.Keys(s.files)) {
 		name := fmt.Sprintf("%s%s%s-%06d.parquet", s.prefix, directory, s.stream.ID, s.partIndex)
-		data, err := encodeParquet(ctx, s.stream.Stream, *s.files[directory])
+		data, err := s.EncodeParquet(ctx, stream.WithCanonicalName(), *s.files[directory])
 		if err == nil {
-			err = s.objects.Put(ctx, name, data)
+			err = s.Objects.Put(ctx, name, data)
 		}
 		if err != nil {
 			return fmt.Errorf("save the leaves of stream %s as %q: %w", s.stream.ID, name, err)
@@ -142,18 +142,4 @@ func (s *streamSaver) saveFiles(ctx context.Context) error {
 	clear(s.files)
 	s.savedCount, s.bufferedCount, s.partIndex = s.savedCount+uint64(s.bufferedCount), 0, s.partIndex+1
 	return nil
-}
-
-// encodeParquet returns the same file as an export of points.
-func encodeParquet(ctx context.Context, stream series.Stream, points series.Points) ([]byte, error) {
-	stream.Name = cmp.Or(stream.Name, "unnamed")
-	column := table.NewColumn(stream.WithCanonicalName())
-	var file bytes.Buffer
-	writer := table.Formats["parquet"].NewWriter(&file, table.Schema{IsJoin: true, Columns: []table.Column{column}})
-	defer writer.Release()
-	err := writer.Write(ctx, series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}})
-	if err == nil {
-		err = writer.Finish()
-	}
-	return file.Bytes(), err
 }

@@ -56,6 +56,18 @@ func newParquetWriter(output io.Writer, schema Schema) Writer {
 	return &parquetWriter{file: file, columns: schema.Columns}
 }
 
+// EncodeParquet returns the same file as an export of the points of stream.
+func EncodeParquet(ctx context.Context, stream series.Stream, points series.Points) ([]byte, error) {
+	var file bytes.Buffer
+	writer := newParquetWriter(&file, Schema{IsJoin: true, Columns: []Column{NewColumn(stream)}})
+	defer writer.Release()
+	err := writer.Write(ctx, series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}})
+	if err == nil {
+		err = writer.Finish()
+	}
+	return file.Bytes(), err
+}
+
 // encodeArrowSchema returns the form in which Arrow's libraries store a schema in a Parquet file, which has no field for units.
 func encodeArrowSchema(schema *arrow.Schema) string {
 	var message bytes.Buffer

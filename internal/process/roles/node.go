@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/clusterstatus"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/gateway/httpapi"
 	"github.com/phasordb/phasordb/internal/gateway/web"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -46,6 +47,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 		},
 		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 		OpenBackupStore:  backends.Open,
+		EncodeParquet:    table.EncodeParquet,
 		FinishRequests:   env.FinishRequests,
 	}, config)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/databackup"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/placement"
+	"github.com/phasordb/phasordb/internal/control/salvage"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/journal/group"
@@ -123,6 +124,8 @@ type Dependencies struct {
 	NewPresenceCheck func() storeidentity.PresenceCheck
 	// OpenBackupStore is backends.Open.
 	OpenBackupStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
+	// EncodeParquet is table.EncodeParquet.
+	EncodeParquet func(context.Context, series.Stream, series.Points) ([]byte, error)
 	// FinishRequests, if set, is called after the drain at the end of Run, with its context.
 	// The ranges that no other node took are served until it returns.
 	FinishRequests func(context.Context)
@@ -141,6 +144,7 @@ type Node struct {
 
 	admission   *admission.Controller
 	trees       TreeStore
+	salvage     salvage.Storage
 	pins        *gc.Tracker
 	groups      group.Client
 	sliceReader *group.SliceReader
@@ -186,6 +190,9 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		WaitUntilWritable: n.waitUntilWritable, ResolveTicket: n.resolveTicket, SaveCheckpoint: n.saveCheckpoint,
 	})
+	n.salvage = salvage.Storage{
+		Scheduler: n.scheduler, Objects: n.objects, VisitObjectIndexes: n.trees.VisitObjectIndexes, EncodeParquet: dependencies.EncodeParquet,
+	}
 	n.backups = &databackup.Service{
 		Service: n.snapshots, OpenStore: dependencies.OpenBackupStore,
 		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return n.newTreeStore(objects, 0) },

@@ -39,8 +39,7 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
 		return nil, err
 	}
-	storage := salvage.Storage{Scheduler: n.scheduler, Objects: n.objects, VisitObjectIndexes: n.trees.VisitObjectIndexes}
-	saved, err := salvage.SaveLeaves(ctx, storage, request.Range, verified)
+	saved, err := salvage.SaveLeaves(ctx, n.salvage, request.Range, verified)
 	if err != nil {
 		return nil, err
 	}
