@@ -137,6 +137,7 @@ linters:
           files: ["${base-path}/internal/process/**", "!$test"]
           deny: *project
           allow:
+            - github.com/phasordb/phasordb/internal/formats/table
             - github.com/phasordb/phasordb/internal/process
             - github.com/phasordb/phasordb/series
             - github.com/phasordb/phasordb/internal/pb

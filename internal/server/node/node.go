@@ -190,9 +190,6 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		WaitUntilWritable: n.waitUntilWritable, ResolveTicket: n.resolveTicket, SaveCheckpoint: n.saveCheckpoint,
 	})
-	n.salvage = salvage.Storage{
-		Scheduler: n.scheduler, Objects: n.objects, VisitObjectIndexes: n.trees.VisitObjectIndexes, EncodeParquet: dependencies.EncodeParquet,
-	}
 	n.backups = &databackup.Service{
 		Service: n.snapshots, OpenStore: dependencies.OpenBackupStore,
 		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return n.newTreeStore(objects, 0) },
@@ -204,6 +201,9 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
 	n.trees = n.newTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
+	n.salvage = salvage.Storage{
+		Scheduler: n.scheduler, Objects: n.objects, VisitObjectIndexes: n.trees.VisitObjectIndexes, EncodeParquet: dependencies.EncodeParquet,
+	}
 	n.configStore.LimitMirror()
 	if err := n.configStore.Load(ctx); err != nil {
 		return nil, err
