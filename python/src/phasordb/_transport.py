@@ -102,6 +102,12 @@ def require_success(reply: http.client.HTTPResponse) -> http.client.HTTPResponse
     raise parse_error(text) or PhasorDBError("http", message, reply.status in RETRYABLE_STATUSES, may_be_stored=True)
 
 
+def close_reply(result: futures.Future[http.client.HTTPResponse]) -> None:
+    """Release the connection of an abandoned request."""
+    if result.exception() is None:
+        result.result().close()
+
+
 class Transport:
     """The connection settings of a cluster. Each request has its own connection."""
 
@@ -178,7 +184,7 @@ class Transport:
                 self._opener.open(node_url + "/healthz", timeout=PROBE_TIMEOUT_SECONDS).close()
             except (OSError, http.client.HTTPException) as error:
                 if not result.done():
-                    result.add_done_callback(lambda _: result.exception() or result.result().close())
+                    result.add_done_callback(close_reply)
                     raise TimeoutError(f"timed out, and the node does not answer a probe: {error}") from error
         return result.result()
 
