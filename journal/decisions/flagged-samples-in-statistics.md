@@ -50,4 +50,4 @@ Those cases now use the tag `nominal`, or are refused. Requiring the tag always 
 
 ## Size
 
-The filter of windows, the lookup and the wait add about 480 lines to `internal/query/quantity`, and about 270 to `internal/gateway/export`.
+The filter of windows, the lookup and the wait add about 480 lines to `internal/query/quantity`, and about 290 to `internal/gateway/export`.

@@ -115,7 +115,7 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 	}
 	prefix := inputs[0].stream.Name
 	for _, input := range inputs {
-		for prefix != "" && !(strings.HasSuffix(prefix, "/") && strings.HasPrefix(input.stream.Name, prefix)) {
+		for prefix != "" && (!strings.HasSuffix(prefix, "/") || !strings.HasPrefix(input.stream.Name, prefix)) {
 			prefix, _ = path.Split(strings.TrimSuffix(prefix, "/"))
 		}
 	}

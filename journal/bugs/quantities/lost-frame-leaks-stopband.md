@@ -17,3 +17,5 @@ Each filtered stream holds up to 192 more samples. A reply with `rate` waits for
 
 **Still open.** A frame's own noise cannot be restored. A step among the fitted samples counts as noise, and can hide a smaller tone: `TestALostFrameSoonAfterAStepKeepsTheStopband` is an expected failure.
 Where half of the neighbors are lost, the stream is taken for a slower one.
+
+**Later.** The remaining cases ended with the design of [resampling-at-stored-times.md](../../decisions/resampling-at-stored-times.md).

@@ -23,3 +23,5 @@ The tests are `TestResamplingKeepsTheRealPowerOfARotatingFaultNearAGap`, `TestRe
 - A truncated filter overweights a fault within one row of the gap, by up to 120% of the load, as in 8e01133: `TestResamplingKeepsAFaultJustBeforeAGap`.
   Rows beside a fault can also keep the polar form, with errors of up to 21%.
 - At 0.3 turns per row, the jump of the angle at a fault can itself exceed the passband and select the polar form: `TestResamplingKeepsAFaultThatRotatesAtTheEdgeOfThePassband`.
+
+**Later.** The remaining cases ended with the design of [resampling-at-stored-times.md](../../decisions/resampling-at-stored-times.md).

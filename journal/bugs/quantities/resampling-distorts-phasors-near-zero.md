@@ -37,3 +37,5 @@ An attempt also took the polar form if a row's chord and an adjacent one turned 
 With 0.3% noise, that lowered the error from 2.3% to 0.4% for samples 4 s apart, and the rows with errors above 1% from 149 to 50 of 13,336 for samples 10 s apart. Their maximum was still 4.4%.
 It was reverted, because it [distorted short faults](interpolation-takes-a-pulse-for-an-arc.md). The arcs of `TestResamplingDistinguishesAnArcOfSparseSamplesFromALine` are therefore expected failures.
 Where the rotation stops or reverses, the three or four samples of a window can also be those of a straight path or of a step of the reactive current, for which the polar form would distort the real power.
+
+**Later.** The remaining cases ended with the design of [resampling-at-stored-times.md](../../decisions/resampling-at-stored-times.md).
