@@ -214,9 +214,8 @@ func checkPaging(t *testing.T, store objectstore.Store) {
 			require.NoError(t, store.Delete(t.Context(), actual))
 		}
 	}
-	if slices.Sort(actual); !slices.Equal(actual, expected) {
-		t.Fatalf("List returned %d names, expected the %d that were stored", len(actual), len(expected))
-	}
+	slices.Sort(actual)
+	require.Equal(t, expected, actual)
 }
 
 func checkConcurrentDeletion(t *testing.T, store objectstore.Store) {

@@ -1,0 +1,58 @@
+# Only a checkpoint permits a deletion
+
+**Problem.** Two deleters trusted different evidence. Replicas freed a flush once etcd had it. The garbage collector compared its state only with the object store's checkpoint.
+After a rollback of etcd past a flush without a checkpoint, the records were freed and the objects looked like garbage (known issue L3). The model in
+`test/modelcheck/checkpoint_test.go` finds that loss in 7 steps. Three more issues had the same root: a flush was released before any copy of the store had it (L21),
+an accepted loss was recorded apart from the state that caused it (S30), and the checkpoint had one copy (S31).
+
+**Design.** [Protocol](../../docs/internals/protocol.md#checkpoints) describes it. The model has 2.15 million states in two searches: two flushes, two writers and two rollbacks; and one flush, three writers and one rollback.
+Larger bounds exceeded the memory. Each of six removed rules causes a violation. The model has no duplicate of a transaction that arrives after a rollback, and ends a restore at its fence.
+
+## What the first design lacked
+
+The first design was a chain by conditional puts, and a checkpointed revision in etcd. It has two holes, and each is now a mutant of the model.
+
+| Hole | History | Rule |
+| --- | --- | --- |
+| A revision names no history | A node saves revision 5. etcd is rolled back, and another flush gets revision 5. The node records 5, and the replicas free that flush | The record requires a marker transaction, and names the marker's revision |
+| A state just after a rollback is an ancestor of both histories | The collector reads it. The chain accepts it, because the head, which has the lost flush, descends from it. The collector deletes that flush | The collector writes a marker first |
+
+## Choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who saves? | Every node after its flush, as before; only the oldest node, which needs an RPC or a watch of all flushes; any node, after an attempt key in etcd | The last. In the simulation, 64 nodes that flush each second caused 43 to 45 checkpoints for 176 to 308 flushes, and the longest delay was 130 to 280 ms. Races for a link must be rare, because SeaweedFS delays each loser by 1 s |
+| Which copy is first? | The link and then the copy; the copy and then the link | The copy. Otherwise a reader of an unreadable link cannot know whether a paused writer is about to complete it |
+| Which state frees? | One position for each range; the newest whole state whose flushes are checkpointed | Whole states, at most 8. The coordinators use the same code to delete journals, so a drained group is also safe to remove |
+| Where is an accepted loss? | In the restored state; in an object that is named after the restored generation | The object. It needs no format version, and no second checkpoint to remove it after the report |
+
+## What stays
+
+- **The replica's checkpoint before each free.** The plan was to delete it. Without it, a replica that restarts on a rolled-back etcd would serve freed records as empty ones, and nodes start
+  without reading the chain while the object store is down. It also tells a restore that a store is older than the head by which the replica has freed. Format version 4 needs it too. This is argued, not tested.
+- **The choice among diverged states,** for format version 4 and for an outdated copy of the store. With a chain, the restore takes the head and needs no `--accept-data-loss`.
+- **The fence.** A restore must stop deletions before it has a state to append, and 0.4.0 knows only the fence.
+
+So the change deleted little. Without tests, `internal/control/checkpoint` grew from 437 to 613 lines, and `internal/control/restore` from 1,347 to 1,437. The checkpointed revision and its tracker add 263.
+
+## Cost
+
+The commits before and after, alternately, on 4 busy cores with a directory as the store:
+
+| Workload | Measure | Before | After |
+| --- | --- | --- | --- |
+| `journal-full` | `max_reclaim_delay_ms` | 196, 133, 156 | 690, 917, 433 |
+| `journal-full` | Write stall after the outage, in s | 4.9, 4.2, 3.2 | 5.5, 6.9, 3.5 |
+| `fleet-crash --scale 0.125 --duration 20s` | `max_reclaim_delay_ms` | 108, 142 | 214, 288 |
+
+No run lost a point. A release now waits for four requests to etcd and five or six to the object store, of which one only prunes. Moving that one after the record is untried.
+
+## Several object stores
+
+The link needs one arbiter, so a cluster with a store in each site must put it in one store at a time. The copies have unique names and need no condition, so they can go to every store.
+
+## Mistakes
+
+- The first tracker assigned `released, waiting = waiting[0].state, slices.Delete(waiting, 0, 1)`. The call runs before the index expression, so replicas freed by the next state.
+  The simulation's new check, that nothing is freed above the head, failed in its third seed.
+- A listing of a directory could miss both the old and the new link, if one replaced the other between `ReadDir` and `Stat`. A writer would then have skipped the comparison. The listing now reads the directory again when an entry vanishes.
