@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/series"
 )
@@ -21,7 +22,7 @@ func exportRow(t *testing.T, path string, finalError error) error {
 		require.NoError(t, r.writeTable(ctx, r.Output, schema, func(yield func(series.Rows, error) bool) { yield(rows, nil) }))
 		return finalError
 	}}
-	return kind.RunToFile(t.Context(), Request{Format: table.Formats[FindFileFormat(path)], Output: io.Discard}, path)
+	return kind.RunToFile(t.Context(), Request{Client: new(client.Client), Format: table.Formats[FindFileFormat(path)], Output: io.Discard}, path)
 }
 
 func requireContent(t *testing.T, path, expected string) {
