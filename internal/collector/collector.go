@@ -205,7 +205,8 @@ func (c *Collector) syncFiles(ctx context.Context) {
 		c.log.LogError("cannot sync the spool: frames stay in memory, up to its limit", c.spool.SyncFiles(time.Now()))
 		hasBacklog := c.spool.GetUsage().SyncedBytes > 0
 		if hasBacklog && !hadBacklog {
-			c.options.Logger.Warn("the cluster has not acknowledged all frames: they are kept in the spool")
+			c.options.Logger.Warn("the cluster has not acknowledged all frames: they are kept in the spool",
+				"possible_causes", "the cluster is down, slow or full, or its upgrade from 0.4.0 is not finalized")
 		} else if hadBacklog && !hasBacklog {
 			c.options.Logger.Info("the spool is empty")
 		}
