@@ -193,6 +193,7 @@ func (u *upgradeScenario) requireFinalizeOutput(expected string, arguments ...st
 func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
 	const finalizationDelay = time.Second
 	u := startReleasedCluster(t, latestRelease, frequentFlushes, fmt.Sprint("PHASORDB_FINALIZATION_DELAY=", finalizationDelay))
+	u.usesHistory = true
 	u.startLoad()
 	u.requireFinalizeOutput("is on hold", "--hold")
 	first, second, third := listServersAt(0), listServersAt(1), listServersAt(2)
@@ -255,7 +256,10 @@ func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *
 	u.require(err)
 	for id, before := range initial.Replicas {
 		expected := *before
-		expected.Revision = recovered.Replicas[id].Revision // Each start rewrites the record.
+		// Each start rewrites the record.
+		expected.Revision, expected.StartToken = recovered.Replicas[id].Revision, recovered.Replicas[id].StartToken
+		expected.SavedStartToken = expected.StartToken
+		require.Greater(t, expected.StartToken, before.StartToken)
 		require.Equal(t, &expected, recovered.Replicas[id], "a replica did not continue on its disk")
 	}
 
