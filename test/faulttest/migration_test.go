@@ -60,6 +60,7 @@ func (u *upgradeScenario) requireOldClientWaits() {
 	refused := u.startReleasedClient(u.oldClient.command.Path, "refused", 2*time.Second)
 	refused.waitForOutput(series.ErrOutdatedClient.Message+" (retryable=true)", 1)
 	require.Error(u.t, refused.command.Wait())
+	require.True(u.t, slices.ContainsFunc(u.cluster.ListNames(), func(name string) bool { return u.hasLogged(name, `upgrade it","client":"127.0.0.1`) }))
 	require.Equal(u.t, roundCount, u.oldClient.countRounds())
 	u.require(u.oldClient.command.Process.Kill())
 	require.ErrorContains(u.t, u.oldClient.command.Wait(), "killed", "the client has given up")

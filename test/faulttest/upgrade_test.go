@@ -271,7 +271,7 @@ func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *
 	u.startWith(u.oldBinary, node0)
 	u.waitForServer(node0)
 	u.interruptServer(node0, u.pause)
-	u.requireRefusal("without them:\n  node " + node0)
+	u.requireRefusal("node " + node0 + " at " + u.cluster.GetProcess(node0).Address() + "\n")
 	u.requireFinalizeOutput("Raised the format version from 4", "--ignore-unreachable")
 	u.resume(node0)
 	u.waitUntilExited(node0)

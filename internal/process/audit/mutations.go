@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"log/slog"
 	"strconv"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -86,3 +87,6 @@ func describeMutation(mutation *pb.Mutation, stream series.Stream) details {
 	}
 	return subject
 }
+
+// LogValue identifies the producer in a log.
+func (a *WriteAuthorizer) LogValue() slog.Value { return slog.StringValue(a.Caller.Address) }

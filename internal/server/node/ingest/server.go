@@ -25,7 +25,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
@@ -95,7 +94,7 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream, authorizer 
 		return
 	}
 	if !hello.NumbersMutations {
-		s.refuseOutdatedClient(ctx, stream)
+		s.refuseOutdatedClient(stream, authorizer)
 		return
 	}
 	started := s.newSession(stream, &hello, authorizer)
@@ -108,14 +107,14 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream, authorizer 
 }
 
 // refuseOutdatedClient also logs the client, which shows the refusal only if it has a timeout.
-func (s *Server) refuseOutdatedClient(ctx context.Context, stream transport.Stream) {
+func (s *Server) refuseOutdatedClient(stream transport.Stream, authorizer Authorizer) {
 	stream.Send(&pb.WriteResponse{Refusal: pb.NewError(series.ErrOutdatedClient)})
 	defer stream.DiscardInput(refusalTimeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now := s.dependencies.Scheduler.Now(); now.After(s.nextOutdatedLogTime) {
 		s.nextOutdatedLogTime = now.Add(time.Minute)
-		slog.Warn("refusing the writes of a client that is older than release 0.4.0; upgrade it", "address", security.GetCaller(ctx).Address)
+		slog.Warn("refusing the writes of a client that is older than release 0.4.0; upgrade it", "client", authorizer)
 	}
 }
 
