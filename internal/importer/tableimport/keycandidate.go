@@ -27,9 +27,10 @@ var (
 	locationNamePattern   = regexp.MustCompile(`^(?:` + locationNames + `)(?:name|` + identifierSuffixes + `)?$`)
 	annotationNamePattern = regexp.MustCompile(`note|comment|remark|message|` +
 		`(?:state|event|alarm|valid|(?:time|clock|sync)source|(?:error|fault)code)$`)
-	attributeNamePattern = regexp.MustCompile(`description|firmware|version|(?:mode|label)$`)
-	timePartNamePattern  = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
-	unitNamePattern      = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
+	attributeNamePattern = regexp.MustCompile(`description|firmware|version|weather|tariff|(?:mode|label|reason|leadlag|(?:read|day|load)type|winddir(?:ection)?)$|` +
+		`^(?:(?:week)?day|dayofweek|month|season|holiday|dst|tou|shift|operator|sync|marker|(?:week|cycle|tap|satellite)(?:no|nr|number))$`)
+	timePartNamePattern = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
+	unitNamePattern     = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
 )
 
 // identifierWordPattern matches the last word of a name such as "BusID" or "Modbus address".
@@ -39,7 +40,7 @@ var identifierWordPattern = regexp.MustCompile(`(?:^|\PL)(?i:id|idcode|identifie
 // stateCellPattern matches the cells of a column that describes a state.
 var stateCellPattern = regexp.MustCompile(`(?i)^(?:ok|good|fair|poor|bad|weak|strong|high|low|up|down|yes|no|auto|manual|` +
 	`open(?:ed)?|closed?|trip(?:ped)?|fault|error|fail(?:ed)?|alarm|warning|(?:ab)?normal|(?:on|off)(?:line)?|` +
-	`(?:un)?(?:locked|synced|healthy)|(?:in)?(?:active|valid)|(?:dis)?connected|(?:en|dis)abled|running|stopped)$`)
+	`(?:un)?(?:locked|synced|healthy)|(?:in)?(?:active|valid)|(?:dis)?connected|(?:en|dis)abled|running|stopped|lead(?:ing)?|lag(?:ging)?|(?:on|off)?[ -]?peak|actual|estimated)$`)
 
 // keyCandidate is a column whose cells have the form of identifiers.
 type keyCandidate struct {

@@ -124,7 +124,7 @@ func extendKeys(keys, possibleKeys []Column, rows []timedRow) []Column {
 // checkTimeParts returns an error if one of candidates, which are not keys, may divide the second.
 func checkTimeParts(candidates []keyCandidate, keys []Column, rows []timedRow) error {
 	remaining := countConflicts(rows, keys)
-	for _, candidate := range candidates {
+	for _, candidate := range sortSawtoothsFirst(candidates, rows) {
 		if candidate.isText || !candidate.isTimePart() || !remaining.isSystematic(remaining.repeatCount) ||
 			countConflicts(rows, append(slices.Clip(keys), candidate.Column)).repeatCount == remaining.repeatCount {
 			continue
@@ -140,6 +140,19 @@ func checkTimeParts(candidates []keyCandidate, keys []Column, rows []timedRow) e
 			candidate.Name, first, last, candidate.Name+"=FIRST..LAST")
 	}
 	return nil
+}
+
+// sortSawtoothsFirst moves a column such as "ConvNum" before one such as "Index", which numbers all rows.
+func sortSawtoothsFirst(candidates []keyCandidate, rows []timedRow) []keyCandidate {
+	var sawtooths, others []keyCandidate
+	for _, candidate := range candidates {
+		if candidate.isTimePart() && isSawtooth(candidate.Column, rows) {
+			sawtooths = append(sawtooths, candidate)
+		} else {
+			others = append(others, candidate)
+		}
+	}
+	return append(sawtooths, others...)
 }
 
 // checkUndecidedColumns returns an error if one of candidates, which are not keys, may distinguish rows that would be stored in one stream.

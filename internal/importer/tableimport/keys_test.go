@@ -236,3 +236,13 @@ func TestKeySpellings(t *testing.T) {
 		}
 	})
 }
+
+func TestChangingAttributeIsNoKey(t *testing.T) {
+	for name, cells := range map[string][2]string{
+		"Weekday": {"Monday", "Tuesday"}, "Tariff": {"T1", "T2"}, "Weather": {"Sunny", "Rain"}, "Wind Direction": {"N", "SW"}, "PF": {"Lead", "Lag"},
+	} {
+		checkPoints(t, fmt.Sprintf("t,%s,f|@0,%s,1|@1,%[2]s,2|@2,%s,3|@3,%[2]s,4", name, cells[0], cells[1]), Options{}, "f 0:1 1000:2 2000:3 3000:4")
+	}
+	checkPoints(t, "t,Tap No,f|@0,7,1|@1,7,2|@2,8,3", Options{}, "Tap No 0:7 1000:7 2000:8 f 0:1 1000:2 2000:3")
+	checkPoints(t, "t,Tariff,f|@0,T1,1|@0,T2,2|@1,T1,3|@1,T2,4", Options{}, "T1/f 0:1 1000:3 T2/f 0:2 1000:4")
+}

@@ -23,8 +23,8 @@ var (
 	// Exporters print status and digital words with 4 or 8 hexadecimal digits.
 	wordPattern   = regexp.MustCompile(`^(?:[[:xdigit:]]{4}){1,2}$`)
 	digitsPattern = regexp.MustCompile(`^[[:xdigit:]]{1,8}$`)
-	// A 16-bit word has 5 digits, or a fraction, only in decimal.
-	decimalWordPattern = regexp.MustCompile(`^(?:[1-6]\d{4}|\d+[.,]\d+)$`)
+	// A 16-bit word has 5 digits, or a fraction, only in decimal. But 20000 or 10800 is as likely a 32-bit word in hexadecimal.
+	decimalWordPattern = regexp.MustCompile(`^(?:[1-6]\d\d(?:[1-9]\d|0[1-9])|\d+[.,]\d+)$`)
 	wordNamePattern    = regexp.MustCompile(`(?i)(?:^|\PL)(?:stat|dig)(?:$|\PL)|status|digital|flag|quality|word`)
 	hexNamePattern     = regexp.MustCompile(`(?i)(?:^|\PL)hex(?:adecimal)?(?:$|\PL)`)
 )
@@ -44,7 +44,7 @@ func (l *layout) selectRadix(column Column) int {
 	if isNamed || hasHexName {
 		letters += "eE"
 	}
-	isPadded, hasOnlyWords, hasOnlyDigits, hasLeadingZero, hasLetter, hasDecimalWord := true, true, true, false, false, false
+	isPadded, hasOnlyWords, hasOnlyDigits, hasLeadingZero, hasLetter, hasDecimalWord, hasLongWord := true, true, true, false, false, false, false
 	for _, row := range l.sample.data {
 		if cell := row.cell(column.index); !isMissing(cell) {
 			hasOnlyDigits = hasOnlyDigits && digitsPattern.MatchString(cell)
@@ -53,6 +53,7 @@ func (l *layout) selectRadix(column Column) int {
 			hasLeadingZero = hasLeadingZero || len(cell) > 1 && cell[0] == '0'
 			hasLetter = hasLetter || strings.ContainsAny(cell, letters)
 			hasDecimalWord = hasDecimalWord || decimalWordPattern.MatchString(cell)
+			hasLongWord = hasLongWord || len(cell) == 8 && wordPattern.MatchString(cell)
 		}
 	}
 	isStreamName := strings.Contains(column.Name, "/")
@@ -63,7 +64,7 @@ func (l *layout) selectRadix(column Column) int {
 		return 16
 	case isPadded && hasLeadingZero && !hasLetter:
 		return ambiguousRadix
-	case !isNamed, l.resemblesExport && isStreamName, hasDecimalWord && !hasLetter:
+	case !isNamed, l.resemblesExport && isStreamName, hasDecimalWord && !hasLetter && !hasLongWord:
 		return 10
 	default:
 		return presumedDecimal

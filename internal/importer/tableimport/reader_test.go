@@ -201,6 +201,8 @@ func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
 		{"Status", "0", "2048", 0, "--radix"},
 		{"Status", "0", "2048", 10, "500:0 1000:2048"},
 		{"Status", "32768", "2048", 0, "500:32768 1000:2048"},
+		{"Status", "20000", "8000", 0, "--radix"},
+		{"Quality", "10040", "40000000", 0, "--radix"},
 		{"Quality", "192", "0", 0, "500:192 1000:0"},
 		{"north/PMU/status", "2048", "2048", 0, "--radix"},
 		{"Voltage", "7200", "7201", 0, "500:7200 1000:7201"},

@@ -116,6 +116,7 @@ func TestSampleNumbersDivideTheSecond(t *testing.T) {
 		expected  string
 	}{
 		{"t,SampleNumber,a|@0,3,1|@0,4,2|@1,1,3|@1,2,4", Subsecond{Column: "SampleNumber", First: 1, Last: 4}, "a 500:1 750:2 1000:3 1250:4"},
+		{"Index,t,ConvNum|5,@0,2|6,@0,3|7,@1,1|8,@1,2", Subsecond{Column: "ConvNum", First: 1, Last: 3}, "Index 333.333333:5 666.666667:6 1000:7 1333.333333:8"},
 		{"frame_no;a;t|0,0;1;@0|1,0;2;@0|0,0;3;@1", Subsecond{Column: "frame_no", Last: 1}, "a 0:1 500:2 1000:3"},
 		{"t,Sample,FDR,a|@0,1,7,1|@0,1,8,2|@0,2,7,3|@0,2,8,4|@1,1,7,5", Subsecond{Column: "Sample", First: 1, Last: 2}, "7/a 0:1 500:3 1000:5 8/a 0:2 500:4"},
 	} {

@@ -40,7 +40,7 @@ var (
 	// An abbreviation has several meanings, and is also written for times at which daylight saving applies.
 	unknownZonePattern = regexp.MustCompile(`(?i:local|eastern|central|mountain|pacific|(?:standard|daylight) time|` +
 		`(?:utc|gmt) ?[-+] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
-		`\b(?:AT|US|DE|IN)\W*$|(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
+		`\b(?:AT|US|DE|IN)\W*$|[(\[](?:DT|(?i:std))[)\]]|[ _]STD$|(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
 	// zoneRemarkPattern matches a title such as "All times are in EST".
 	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are(?: in)?|in)\b(.*)`)
 	// zoneTitlePattern matches a title such as "Recorded in Central Time".

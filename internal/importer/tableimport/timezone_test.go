@@ -98,7 +98,10 @@ func TestUnknownWordAboveTimes(t *testing.T) {
 			checkPoints(t, text, Options{}, "a 0:1")
 		}
 	}
-	for _, header := range []string{"Time,a|Houston,V", "Times in Houston|t,a", "Recorded in Central Time|t,a", "Time zone: UTC|Time (Berlin),a"} {
+	for _, header := range []string{
+		"Time,a|Houston,V", "Times in Houston|t,a", "Recorded in Central Time|t,a", "Time zone: UTC|Time (Berlin),a",
+		"Time (STD),a", "TIME_STD,a", "Time (DT),a", "SCEDTimestamp,a",
+	} {
 		checkError(t, header+"|@0,1", Options{}, "--time-zone")
 	}
 	for _, name := range []string{
@@ -106,6 +109,7 @@ func TestUnknownWordAboveTimes(t *testing.T) {
 		"Time (ISO 8601)", "Time (RFC3339)", "Time (yyyy-MM-ddTHH:mm:ss.fff)", "Time (%Y-%m-%d %H:%M)", "Date (DD-Mon-YYYY)", "Time (AM/PM)",
 		"Time (24-Hour)", "Date (Year-Month-Day)", "Time (PMU 1)", "Time in Seconds", "Time (millis)", "Time (nanos)", "Time (sample)",
 		"Zeit (TT.MM.JJJJ)", "Zeit (Std:Min)", "Date (Jj/Mm/Aaaa)", "Time (Feeder 1)", "Time (10-Minute Mean)", "Time - Plot 0", "Time in file",
+		"PMUTimestamp", "GPSTime", "Sensor Time", "last_changed", "Time Point", "Tidsstempel", "采集时间", "Дата и время", "Time (YYYY-MM-DD HH24:MI:SS)", "DT",
 	} {
 		checkPoints(t, name+",a|@0,1", Options{}, "a 0:1")
 	}

@@ -12,10 +12,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const unitTerm = `(?:(?i:(?:[gmkµμu]|giga|mega|kilo|milli|micro)?[ -]?(?:v|a|w|va|var|hz|hertz|ohm|Ω|s|sec|second|volt|amp|ampere|watt|` +
-	`deg|degree|rad|radian|gon|turn|cycle|bar|pa|joule|siemens)(?:s|h|r|rms|ac|dc|pk|peak|pp|p|ll|ln)?|` +
-	`p\.?u\.?|per[ -]?unit|percent|[%‰]|[°º][cf]?|deg ?[cfk]|grad|celsius|fahrenheit|kelvin|℃|rpm|ppm|psi|db[a-z]?|lux|` +
-	`min|minutes?|hours?|counts?|knots?|mph|ft)|[kcmµμu]?m|[kM]?[JK]|[kM]?N·?m|[kM]N|h|ns|hPa|k?g|[mµμun][HFT]|m?l|%RH)[²³23]?`
+const unitTerm = `(?:(?i:(?:[gmkµμu]|giga|mega|kilo|milli|micro)?[ -]?(?:(?:v|a|w|va|var|(?:volt|amp|ampere|watt)s?)(?:-?h|rms|ac|dc|pk|peak|pp|ll|ln)?|` +
+	`w(?:s|p|e|th)|vp|vas|vars|s|hz|hertz|Ω|pa|siemens|(?:ohm|sec|second|deg|degree|rad|radian|gon|turn|cycle|bar|joule)s?)|` +
+	`p\.?u\.?|per[ -]?unit|percent|% ?(?:rh|thd)?|‰|[°º][cf]?|deg ?[cfk]|grad|celsius|fahrenheit|kelvin|℃|rpm|pp[mb]|psi[ag]?|(?:in|mm)hg|db[a-z]?|lux|` +
+	`mins|minutes?|hours?|hrs?|days|counts|samples|knots?|[km]ph|ft|inch(?:es)?|gpm|lbs?|hp|(?:k|mm)?btu|bytes|[kmg]?bps|usd|eur|gbp)|` +
+	`[$€£]|[kcmµμu]?m|[kM]?[JK]|[kM]?N·?m|[kM]N|h|ns|hPa|k?g|[mµμun][HFT]|m?l|mL)(?:[²³23]|\^[23])?`
 
 var (
 	bracketsPattern    = regexp.MustCompile(`\[[^\[\]]+\]|\([^()]+\)`)
@@ -32,8 +33,10 @@ var (
 	prefixedUnitPattern = regexp.MustCompile(`(?i)^(?:giga|mega|kilo|milli|micro)[ -]?(?:amp|volt|watt|var|hertz|ohm|(?:va|hz|[avw])h?\b)`)
 	// anyUnitPattern matches a unit, a quotient or product of units, and a unit with a qualifier as in "kV L-L".
 	// Other text in brackets is a label or a data type.
-	anyUnitPattern     = regexp.MustCompile(`^(?:1/)?` + unitTerm + `(?:[/·*.]` + unitTerm + `)*(?:[ _].*)?$`)
-	temperaturePattern = regexp.MustCompile(`(?i)temp`)
+	anyUnitPattern = regexp.MustCompile(`^(?:[1tL]/min|(?:[1tL]/)?` + unitTerm + `(?:[/·*.](?:min|` + unitTerm + `))*)\.?(?:[ _,].*)?$`)
+	// dependentUnitPattern matches "NAME\nTEXT" if TEXT is a unit only for such a name. Otherwise it is a phase or a statistic.
+	dependentUnitPattern = regexp.MustCompile(`(?i:temp).*\n[CF]$|(?i:(?:time|duration|interval|period|delay).*\nmin)$`)
+	phaseLabelPattern    = regexp.MustCompile(`^[ASVW](?i:[ _]phase)$`)
 	// labelPattern matches text such as "Bus 1", "Phase A", "L1" or "2".
 	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|L?\d+|-)$`)
 )
@@ -46,12 +49,18 @@ func findUnit(name string) string {
 		isPhase := unitOrLabelPattern.MatchString(unit) && len(unit) == 1 && unit != "s" && len(quantityUnits) > 0 && !slices.Contains(quantityUnits, strings.ToUpper(unit))
 		if unit == "" || isPhase {
 			return ""
-		} else if anyUnitPattern.MatchString(unit) || temperaturePattern.MatchString(name) && (unit == "C" || unit == "F") {
+		} else if isUnitOf(name, unit) {
 			return unit
 		}
 		name = strings.TrimRight(name[:strings.LastIndex(name, unit)-1], " _")
 	}
 	return ""
+}
+
+// isUnitOf reports whether text, which is in the brackets of name, is a unit. An angle without its unit would count as degrees.
+func isUnitOf(name, text string) bool {
+	return anyUnitPattern.MatchString(text) && !phaseLabelPattern.MatchString(text) ||
+		angularUnitPattern.MatchString(text) || dependentUnitPattern.MatchString(name+"\n"+text)
 }
 
 // findBracketedUnit returns the text in the brackets of name that has the position of a unit, or "". An angle can have only an angular

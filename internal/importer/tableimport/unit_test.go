@@ -80,6 +80,10 @@ func TestDataTypeIsNoUnit(t *testing.T) {
 		"p(FLOAT)": "", "p [float64]": "", "p(INT32)": "", "p (avg)": "", "Status (hex)": "", "V (North)": "", "V (RMS)": "", "V (B)": "", "V (N)": "",
 		"Voltage (A)": "", "Voltage (C)": "", "p [kW](DOUBLE)": "kW", "p [kW] (avg) (FLOAT)": "kW", "Angle [rad](FLOAT)": "rad", "Temp (C)": "C",
 		"ROCOF (Hz/s)": "Hz/s", "E (MVArh)": "MVArh", "G [W/m²]": "W/m²", "Wind (km/h)": "km/h", "Latency (ms)": "ms", "I [Arms]": "Arms", "V (p.u.)": "p.u.",
+		"Voltage (min)": "", "P [kW] (avg) (Min)": "kW", "Run time (min)": "min", "P (count)": "", "P (SP)": "", "P (Gas)": "", "I (A phase)": "",
+		"VA_ANG (rad.)": "rad.", "Angle (rad, wrapped)": "rad, wrapped", "Angle [elec. deg]": "elec. deg", "I (A, RMS)": "A, RMS", "T (deg. C)": "deg. C",
+		"Price ($/MWh)": "$/MWh", "P (MWe)": "MWe", "E (kW-h)": "kW-h", "G (W/m^2)": "W/m^2", "Flow (L/min)": "L/min", "Steam (t/h)": "t/h",
+		"Flow (gpm)": "gpm", "p (psig)": "psig", "V (%THD)": "%THD", "Speed (1/min)": "1/min", "V (Volts RMS)": "Volts RMS", "P (kWp)": "kWp",
 	} {
 		require.Equal(t, expected, findUnit(name), name)
 	}
