@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -18,6 +19,9 @@ func (t *streamTable) resolveStream(ctx context.Context, runName string) (series
 	if baseName := stream.BaseName(); err == nil && t.Prefix != "" && baseName != stream.Name {
 		tags[sourceIDTag] = stream.ID.String()
 		stream, err = t.resolveName(ctx, baseName)
+	} else if err == nil && baseName == stream.ID.String() && baseName != stream.Name {
+		stream, err = t.readStoredStream(ctx, stream.ID)
+		maps.Copy(tags, stream.Tags)
 	}
 	if err != nil {
 		return stream, err
@@ -27,6 +31,19 @@ func (t *streamTable) resolveStream(ctx context.Context, runName string) (series
 	}
 	t.runNames[stream.ID], stream.Tags = runName, tags
 	return stream, nil
+}
+
+// readStoredStream returns the stream of a column UUID@UUID, whose name and tags a repair did not know. A write would store any other name permanently.
+func (t *streamTable) readStoredStream(ctx context.Context, id series.StreamID) (series.Stream, error) {
+	stored, err := t.DescribeStreams(ctx, []series.StreamID{id})
+	if err != nil {
+		return series.Stream{}, fmt.Errorf("read the name of stream %s: %w", id, err)
+	}
+	if stored[0] == nil || stored[0].Name == "" || stored[0].Name == id.String() {
+		return series.Stream{}, fmt.Errorf("neither the file nor the cluster has the name of stream %s; "+
+			"repeat the import once its source has written to it again, or pass --prefix", id)
+	}
+	return *stored[0], nil
 }
 
 func (t *streamTable) resolveName(ctx context.Context, name string) (series.Stream, error) {

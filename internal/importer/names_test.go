@@ -1,11 +1,13 @@
 package importer
 
 import (
+	"context"
 	"testing"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -29,6 +31,27 @@ func TestColumnWithAnID(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, id, runs[0].Stream.ID)
 		require.Equal(t, run.Tags, runs[0].Stream.Tags)
+	})
+	t.Run("UnknownName", func(t *testing.T) {
+		original := series.Named("pmu/V")
+		original.Tags = tags{"scale": "600"}
+		runs := []Run{{Name: original.ID.String() + "@" + original.ID.String(), HasCalibration: true}}
+		resolve := func(prefix string, stored *series.Stream) ([]client.Run, error) {
+			describe := func(context.Context, []series.StreamID) ([]*series.Stream, error) {
+				return []*series.Stream{stored}, nil
+			}
+			return newStreamTable(Destination{Prefix: prefix, DescribeStreams: describe}).resolveRuns(t.Context(), runs)
+		}
+		for _, stored := range []*series.Stream{nil, {ID: original.ID}} {
+			_, err := resolve("", stored)
+			require.ErrorContains(t, err, "neither the file nor the cluster has the name")
+		}
+		resolved, err := resolve("", &original)
+		require.NoError(t, err)
+		require.Equal(t, original, resolved[0].Stream)
+		resolved, err = resolve("copy", nil)
+		require.NoError(t, err)
+		require.Equal(t, "copy/"+original.ID.String(), resolved[0].Stream.Name)
 	})
 	t.Run("SameBaseName", func(t *testing.T) {
 		_, err := newTable("copy/", nil).resolveRuns(t.Context(), []Run{run, {Name: "pmu/V"}})

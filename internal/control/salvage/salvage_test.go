@@ -25,6 +25,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // makePoints returns noise with NaNs, which become the exceptions that hide the end of a block.
@@ -81,6 +82,7 @@ func (r *testRange) flush(stream series.Stream, write func(*memtable.Buffer)) {
 	r.flushCount += 3 // The numbers get a second digit.
 	roots, err := r.trees.Flush(r.Context(), fmt.Sprintf("%016x/%d", r.journal, r.flushCount), []tree.RangeUpdate{{
 		RangeState: tree.RangeState{Root: r.root, Deltas: map[series.StreamID][]memtable.Delta{stream.ID: {buffer.Take()}}}, Range: 7,
+		DefersOnDamage: true,
 	}})
 	require.NoError(r, err)
 	r.root = roots[0]
@@ -158,7 +160,7 @@ func TestSaveLeaves(t *testing.T) {
 	t.Run("root", func(t *testing.T) {
 		r, _, _ := newRange(t)
 		r.root[1] ^= 1
-		require.Equal(t, saved{".:unnamed@" + a.ID.String(): pointsOfA, ".:unnamed@" + b.ID.String(): pointsOfB}, r.saveLeaves())
+		require.Equal(t, saved{fmt.Sprintf(".:%s@%[1]s", a.ID): pointsOfA, fmt.Sprintf(".:%s@%[1]s", b.ID): pointsOfB}, r.saveLeaves())
 	})
 	t.Run("object of a node", func(t *testing.T) {
 		r, _, top := newRange(t)
@@ -189,5 +191,43 @@ func TestSaveLeaves(t *testing.T) {
 		require.NoError(t, err)
 		r.damageBlobs(leaves[0].Pointer)
 		require.Empty(t, r.saveLeaves())
+	})
+}
+
+func TestKnownIssueRepairOmitsIntactPoints(t *testing.T) {
+	stream := series.Named("a")
+	newRange := func(t *testing.T) (*testRange, treeformat.Entry) {
+		objects := memory.New()
+		r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
+		r.flush(stream, func(buffer *memtable.Buffer) { buffer.AppendPoint(0, 1) })
+		_, catalog, err := r.trees.LoadRoot(t.Context(), r.root)
+		require.NoError(t, err)
+		return r, catalog.Streams.GetTops(stream.ID)[0]
+	}
+	checkSavedPoints := func(r *testRange) error {
+		if len(r.saveLeaves()) == 0 {
+			return errors.New("the repair saved no point")
+		}
+		return nil
+	}
+	t.Run("deferred writes", func(t *testing.T) {
+		r, top := newRange(t)
+		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&top)
+		require.NoError(t, err)
+		r.damageBlobs(leaves[0].Pointer)
+		r.flush(stream, func(buffer *memtable.Buffer) { buffer.Append([]int64{-1, 0, 1}, []float64{2, 2, 2}) })
+		root, err := treeformat.ParseRoot(r.root)
+		require.NoError(t, err)
+		require.True(t, root.Deferred.IsStored())
+		r.damageBlobs(root.Deferred)
+		expectedfailure.RequireFailure(t, checkSavedPoints(r), "saved no point")
+	})
+	t.Run("deleted points", func(t *testing.T) {
+		r, top := newRange(t)
+		r.flush(stream, func(buffer *memtable.Buffer) {
+			buffer.Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime})
+		})
+		r.damageBlobs(top.Pointer)
+		expectedfailure.RequireFailure(t, checkSavedPoints(r), "saved no point")
 	})
 }
