@@ -55,3 +55,21 @@ In three alternating runs on four cores, a wide file of 6 million values took 0.
 - **W11.** A stream with the value 120 and the tag `scale=600`, and one with the same name and value and no tag, both download as `time,VA.magnitude` and one row with `120`. Any other program can write those bytes too.
   The file could carry the tags only in its column names, in a comment or in converted values, and each changes what the programs of users read. Refusing all such files would refuse every table without metadata.
   `export -o`, Parquet and Arrow carry the tags, and an import into a stream that has a calibration is refused.
+
+An independent review agreed with both, and they are now [assumptions](../../docs/guarantees.md#assumptions). It added a third: `800` in a column `Status` is valid in both radixes.
+
+## What a review with ordinary headers found
+
+The random tables had few realistic names. So both releases imported about 400 small files with usual time headers, units and extra columns, in the forms of historians, loggers, InfluxDB and pandas.
+
+| Finding | Change |
+| --- | --- |
+| `Time (STD)` and `Time (DT)` were UTC, and the 32-bit words `20000` or `10040` made a column decimal. 0.4.0 had refused such files | They are refused again |
+| `Angle (rad.)` and `(rad, wrapped)` lost their unit, and so counted as degrees. `$/MWh`, `MWe`, `W/m^2` and others lost it too | Any angular text is a unit, and the list is longer |
+| `Voltage (min)`, `P (SP)` and `I (A phase)` still gave units | They give none |
+| 71 of 151 time headers were newly refused, most of them needlessly, as `Sensor Time` or `last_changed` | More words are listed, and `PMUTimestamp` is split after its acronym. 18 remain refused, as `Site Time` does |
+| `Weekday`, `Tariff`, `Weather` or `Tap No` stopped a wide file | These names are attributes. They are still keys where rows would overwrite each other |
+| For a file with `Index` and `ConvNum`, the advice on `--subsecond` named `Index` | A column that restarts each second comes first |
+
+Integers under `Relay`, `Sensor`, `Meter` or `Signal` at distinct times remain refused: a logger that polls its devices in turn writes the same table.
+Twenty Parquet and Arrow tables with text options on typed cells, and 173 variants of three files, showed no wrong value.

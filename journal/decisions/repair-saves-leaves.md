@@ -23,7 +23,11 @@ extent or by a block with later times. A property test splits 300 random extents
 within one journal. Values on which two journals disagree now go to separate directories.
 
 **What remains.** A saved leaf has no checksum, and may have been deleted. The leaves of an object whose index is damaged too are not saved, but that object is never collected.
-Deleted points below a damaged node of the undo log, and the intact blobs of a damaged deferred list, which name no stream, are not saved.
+Deleted points below a damaged node of the undo log, and the intact blobs of a damaged deferred list, which name no stream, are not saved (L22).
+
+**What a review found.** Removing all objects of one flush loses the names together with the catalog. Every file then had the column `unnamed@UUID`. An import with a prefix failed at the second file,
+and one without named the original streams `unnamed`, which no later write corrects. The column is now `UUID@UUID`, for which the importer takes the stored name and tags, or refuses.
+Older metadata lists often survive beside the leaves, but their calibration can be outdated, so they are not read. After both kinds of loss, 1,040,400 points came back unchanged, also from objects of 0.4.0.
 
 ## Undo after dropped deferred writes
 
