@@ -4,7 +4,7 @@
 
 Servers ran at format versions 2, 3 and 4, and each fix that stored something new was absent until an operator ran `finalize`. Fifteen of the
 76 known issues of 0.4.0 began with "before `finalize`", "at format version 2" or "an earlier release". Nothing made anybody finalize, and the code
-had 26 gates, with an old encoder behind several of them.
+had 25 gates, with an old encoder behind several of them.
 
 ## Decision
 
@@ -28,7 +28,7 @@ had 26 gates, with an old encoder behind several of them.
 - **A credential for etcd's membership API.** Coordinators of 0.4.0 lack it too, so it could apply only from version 5, and the member would have to decode
   the cluster's record. The old key needs no state. Its cost: if all other coordinators already run the new binary, an older one cannot return even before the migration.
 - **Expire every cursor at the migration.** A cursor by ID or name needs no tags, and the compatibility fixtures require that it continues.
-- **Recover the tags of an old deletion from the undo log,** as 0.4.0 did in 50 lines. That worked only for marked deletions within the undo period, and
+- **Recover the tags of an old deletion from the undo log,** as 0.4.0 did in about 50 lines. That worked only for marked deletions within the undo period, and
   otherwise reported the deletion to every subscriber by tag. The refusal replaces both. It also applies after a repair that lost a stream's identity, and to
   a deleted stream with more tags than a range records, because the catalog has the same wildcard for those.
 - **Restart the hour at every lost probe.** A probe has 500 ms, and a large cluster would rarely have 360 complete rounds in a row. The hour restarts only for an
@@ -40,10 +40,16 @@ The clock only chooses the moment. A finalization is safe at any moment, because
 ## Wrong guesses
 
 - The property tests of the trees were believed to cover the format that servers write. They flushed at version 3, without second copies, and 16 of them failed
-  once the gates were gone. In each, the test's expectation was outdated: one damaged copy no longer loses data. They now run at the served format,
+  once the gates were gone. Most expected that one damaged copy loses data, and none found a fault of the servers. They now run at the served format,
   and get their version 1 input from a test-only encoder.
 - `node/query/search.go` looked like code for old Go clients. The manual of 0.4.0 promises it to gRPC clients, so it stays.
 - `cluster/unchanged_records.go` stays too. A node's partial state has no version vector, and neither has a replica's checkpoint at the first start after a migration.
+
+## Size
+
+Removing the gates deleted 278 lines of product code, and added 88. Four gates remain, for the migration and for old backups and disks.
+The refusals deleted 166 lines, and added 169. The automatic finalization and the rest of the migration added 257, and deleted 38.
+The estimate of 500 to 900 fewer lines was wrong: the decoders stay, and they are most of the code for old formats.
 
 ## What a migration cannot repair
 
