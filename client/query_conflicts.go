@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/series"
 )
@@ -88,40 +90,39 @@ func (c *Client) ScanConflicts(ctx context.Context, ids []series.StreamID, inter
 // PreferRun makes queries return the values of run wherever it is part of a conflict of one of ids in interval.
 // It returns the number of points that it has written: it copies them to a new run that ranks before all others,
 // so every version stays readable. Pass all channels of a device together, so that they keep returning the same frames.
-// After an error, a part may be preferred, and the call can be repeated.
+// A concurrent write or deletion takes effect as if it had followed the call. After an error, a part may be preferred, and the call can be repeated.
 func (c *Client) PreferRun(ctx context.Context, ids []series.StreamID, interval series.Interval, run series.RunID) (pointCount uint64, _ error) {
 	if c.snapshot.ID != 0 {
 		return 0, series.Errorf(series.CodeInvalid, "snapshot %q is read-only", c.snapshot.Name)
 	}
 	intervals, lowest, err := c.findConflictsOfRun(ctx, ids, interval, run)
-	if err != nil || len(intervals) == 0 {
-		return 0, err
-	}
-	streams, err := c.Describe(ctx, ids)
 	if err != nil {
 		return 0, err
 	}
-	writer := c.NewWriterWithContext(ctx, WriterOptions{MaxBufferedBytes: maxPreferenceBytes, FailWhenFull: true})
-	defer writer.Close()
 	preference := run.MakePreference(time.Now(), lowest)
-	for _, copied := range intervals {
-		for part, err := range c.WithRun(run).ScanRaw(ctx, ids, copied) {
-			if err == nil && streams[part.StreamIndex] != nil {
-				err = writeRun(ctx, writer, *streams[part.StreamIndex], preference, part.Data)
-				pointCount += uint64(len(part.Data.Times))
+	for requestIntervals := range slices.Chunk(intervals, maxPreferenceElements) {
+		for requestIDs := range slices.Chunk(ids, maxPreferenceElements) {
+			request := &pb.PreferRunRequest{Run: run[:], Preference: preference[:]}
+			for _, id := range requestIDs {
+				request.Streams = append(request.Streams, id[:])
 			}
+			for _, copied := range requestIntervals {
+				request.Intervals = append(request.Intervals, pb.NewInterval(copied))
+			}
+			response, err := callAnyNode(ctx, c, int(rand.Int32()), pbconnect.StorageServiceClient.PreferRun, request)
 			if err != nil {
 				return 0, err
 			}
+			pointCount += response.PointCount
 		}
 	}
-	return pointCount, writer.Flush(ctx)
+	return pointCount, nil
 }
 
 const (
-	// maxPreferenceBytes bounds the unacknowledged writes of PreferRun.
-	maxPreferenceBytes = 8 << 20
-	// PreferRun also copies the points between conflicts that are at most maxPreferenceGap apart, which saves a query for each.
+	// maxPreferenceElements bounds the streams and the intervals of one request.
+	maxPreferenceElements = 16_384
+	// PreferRun also copies the points between conflicts that are at most maxPreferenceGap apart, which saves a read for each.
 	maxPreferenceGap = uint64(time.Minute)
 )
 
@@ -143,12 +144,4 @@ func (c *Client) findConflictsOfRun(ctx context.Context, ids []series.StreamID, 
 		intervals = intervalset.MergeNearby(intervals, maxPreferenceGap)
 	}
 	return intervals, lowest, nil
-}
-
-func writeRun(ctx context.Context, writer *Writer, stream series.Stream, run series.RunID, points series.Points) error {
-	set, err := writer.NewStreamSet([]series.Stream{stream})
-	if err == nil {
-		_, err = set.WriteRun(ctx, run, points.Times, points.Values)
-	}
-	return err
 }

@@ -21,6 +21,118 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PreferRunRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Streams       [][]byte               `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"` // 16-byte IDs.
+	Intervals     []*Interval            `protobuf:"bytes,2,rep,name=intervals,proto3" json:"intervals,omitempty"`
+	Run           []byte                 `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	Preference    []byte                 `protobuf:"bytes,4,opt,name=preference,proto3" json:"preference,omitempty"` // The ID of the copy, which has a negative creation time.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreferRunRequest) Reset() {
+	*x = PreferRunRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreferRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreferRunRequest) ProtoMessage() {}
+
+func (x *PreferRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreferRunRequest.ProtoReflect.Descriptor instead.
+func (*PreferRunRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PreferRunRequest) GetStreams() [][]byte {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *PreferRunRequest) GetIntervals() []*Interval {
+	if x != nil {
+		return x.Intervals
+	}
+	return nil
+}
+
+func (x *PreferRunRequest) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *PreferRunRequest) GetPreference() []byte {
+	if x != nil {
+		return x.Preference
+	}
+	return nil
+}
+
+type PreferRunResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PointCount    uint64                 `protobuf:"varint,1,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreferRunResponse) Reset() {
+	*x = PreferRunResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreferRunResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreferRunResponse) ProtoMessage() {}
+
+func (x *PreferRunResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreferRunResponse.ProtoReflect.Descriptor instead.
+func (*PreferRunResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PreferRunResponse) GetPointCount() uint64 {
+	if x != nil {
+		return x.PointCount
+	}
+	return 0
+}
+
 type GetPinsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`  // The journal that the node is expected to write.
@@ -31,7 +143,7 @@ type GetPinsRequest struct {
 
 func (x *GetPinsRequest) Reset() {
 	*x = GetPinsRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[0]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +155,7 @@ func (x *GetPinsRequest) String() string {
 func (*GetPinsRequest) ProtoMessage() {}
 
 func (x *GetPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[0]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +168,7 @@ func (x *GetPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPinsRequest.ProtoReflect.Descriptor instead.
 func (*GetPinsRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{0}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetPinsRequest) GetJournal() uint64 {
@@ -84,7 +196,7 @@ type GetPinsResponse struct {
 
 func (x *GetPinsResponse) Reset() {
 	*x = GetPinsResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[1]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +208,7 @@ func (x *GetPinsResponse) String() string {
 func (*GetPinsResponse) ProtoMessage() {}
 
 func (x *GetPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[1]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +221,7 @@ func (x *GetPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPinsResponse.ProtoReflect.Descriptor instead.
 func (*GetPinsResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{1}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetPinsResponse) GetSettledFlushes() uint64 {
@@ -142,7 +254,7 @@ type RelocateRequest struct {
 
 func (x *RelocateRequest) Reset() {
 	*x = RelocateRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[2]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +266,7 @@ func (x *RelocateRequest) String() string {
 func (*RelocateRequest) ProtoMessage() {}
 
 func (x *RelocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[2]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +279,7 @@ func (x *RelocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelocateRequest.ProtoReflect.Descriptor instead.
 func (*RelocateRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelocateRequest) GetObjects() []string {
@@ -185,7 +297,7 @@ type RelocateResponse struct {
 
 func (x *RelocateResponse) Reset() {
 	*x = RelocateResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[3]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +309,7 @@ func (x *RelocateResponse) String() string {
 func (*RelocateResponse) ProtoMessage() {}
 
 func (x *RelocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[3]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +322,7 @@ func (x *RelocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelocateResponse.ProtoReflect.Descriptor instead.
 func (*RelocateResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 type VerifyRangeRequest struct {
@@ -228,7 +340,7 @@ type VerifyRangeRequest struct {
 
 func (x *VerifyRangeRequest) Reset() {
 	*x = VerifyRangeRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[4]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +352,7 @@ func (x *VerifyRangeRequest) String() string {
 func (*VerifyRangeRequest) ProtoMessage() {}
 
 func (x *VerifyRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[4]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +365,7 @@ func (x *VerifyRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRangeRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRangeRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VerifyRangeRequest) GetRange() uint32 {
@@ -306,7 +418,7 @@ type VerifyRangeResponse struct {
 
 func (x *VerifyRangeResponse) Reset() {
 	*x = VerifyRangeResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[5]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +430,7 @@ func (x *VerifyRangeResponse) String() string {
 func (*VerifyRangeResponse) ProtoMessage() {}
 
 func (x *VerifyRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[5]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +443,7 @@ func (x *VerifyRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRangeResponse.ProtoReflect.Descriptor instead.
 func (*VerifyRangeResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VerifyRangeResponse) GetStreamCount() uint64 {
@@ -397,7 +509,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[6]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +521,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[6]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +534,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Damage) GetStream() *Stream {
@@ -470,7 +582,7 @@ type DropDamageRequest struct {
 
 func (x *DropDamageRequest) Reset() {
 	*x = DropDamageRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +594,7 @@ func (x *DropDamageRequest) String() string {
 func (*DropDamageRequest) ProtoMessage() {}
 
 func (x *DropDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +607,7 @@ func (x *DropDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropDamageRequest.ProtoReflect.Descriptor instead.
 func (*DropDamageRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DropDamageRequest) GetRange() uint32 {
@@ -522,7 +634,7 @@ type DropDamageResponse struct {
 
 func (x *DropDamageResponse) Reset() {
 	*x = DropDamageResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +646,7 @@ func (x *DropDamageResponse) String() string {
 func (*DropDamageResponse) ProtoMessage() {}
 
 func (x *DropDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +659,7 @@ func (x *DropDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropDamageResponse.ProtoReflect.Descriptor instead.
 func (*DropDamageResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropDamageResponse) GetSalvagePrefix() string {
@@ -573,7 +685,7 @@ type MeasureStoreRequest struct {
 
 func (x *MeasureStoreRequest) Reset() {
 	*x = MeasureStoreRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +697,7 @@ func (x *MeasureStoreRequest) String() string {
 func (*MeasureStoreRequest) ProtoMessage() {}
 
 func (x *MeasureStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +710,7 @@ func (x *MeasureStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureStoreRequest.ProtoReflect.Descriptor instead.
 func (*MeasureStoreRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeasureStoreRequest) GetChecksIndexes() bool {
@@ -619,7 +731,7 @@ type MeasureStoreResponse struct {
 
 func (x *MeasureStoreResponse) Reset() {
 	*x = MeasureStoreResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +743,7 @@ func (x *MeasureStoreResponse) String() string {
 func (*MeasureStoreResponse) ProtoMessage() {}
 
 func (x *MeasureStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +756,7 @@ func (x *MeasureStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureStoreResponse.ProtoReflect.Descriptor instead.
 func (*MeasureStoreResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MeasureStoreResponse) GetObjectCount() uint64 {
@@ -680,7 +792,7 @@ type FindProbeRequest struct {
 
 func (x *FindProbeRequest) Reset() {
 	*x = FindProbeRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +804,7 @@ func (x *FindProbeRequest) String() string {
 func (*FindProbeRequest) ProtoMessage() {}
 
 func (x *FindProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +817,7 @@ func (x *FindProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindProbeRequest.ProtoReflect.Descriptor instead.
 func (*FindProbeRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindProbeRequest) GetJournal() uint64 {
@@ -739,7 +851,7 @@ type FindProbeResponse struct {
 
 func (x *FindProbeResponse) Reset() {
 	*x = FindProbeResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +863,7 @@ func (x *FindProbeResponse) String() string {
 func (*FindProbeResponse) ProtoMessage() {}
 
 func (x *FindProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +876,7 @@ func (x *FindProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindProbeResponse.ProtoReflect.Descriptor instead.
 func (*FindProbeResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindProbeResponse) GetIsConfirmed() bool {
@@ -791,7 +903,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[13]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +915,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[13]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +928,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetRetentionRequest) GetRetention() int64 {
@@ -841,7 +953,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[14]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +965,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[14]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,14 +978,24 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{14}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x18phasordb/v1/ticket.proto\x1a\x16phasordb/v1/undo.proto\"F\n" +
+	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x18phasordb/v1/ticket.proto\x1a\x16phasordb/v1/undo.proto\"\x93\x01\n" +
+	"\x10PreferRunRequest\x12\x18\n" +
+	"\astreams\x18\x01 \x03(\fR\astreams\x123\n" +
+	"\tintervals\x18\x02 \x03(\v2\x15.phasordb.v1.IntervalR\tintervals\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\fR\x03run\x12\x1e\n" +
+	"\n" +
+	"preference\x18\x04 \x01(\fR\n" +
+	"preference\"4\n" +
+	"\x11PreferRunResponse\x12\x1f\n" +
+	"\vpoint_count\x18\x01 \x01(\x04R\n" +
+	"pointCount\"F\n" +
 	"\x0eGetPinsRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"h\n" +
@@ -929,7 +1051,7 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12/\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\x16\n" +
-	"\x14SetRetentionResponse2\xb7\b\n" +
+	"\x14SetRetentionResponse2\xd2\t\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
@@ -946,7 +1068,9 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"CopyRanges\x12\x1e.phasordb.v1.CopyRangesRequest\x1a\x1f.phasordb.v1.CopyRangesResponse\x12V\n" +
 	"\rUndoDeletions\x12!.phasordb.v1.UndoDeletionsRequest\x1a\".phasordb.v1.UndoDeletionsResponse\x12Y\n" +
 	"\x10UndoOwnDeletions\x12!.phasordb.v1.UndoDeletionsRequest\x1a\".phasordb.v1.UndoDeletionsResponse\x12V\n" +
-	"\rSetUndoPeriod\x12!.phasordb.v1.SetUndoPeriodRequest\x1a\".phasordb.v1.SetUndoPeriodResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\rSetUndoPeriod\x12!.phasordb.v1.SetUndoPeriodRequest\x1a\".phasordb.v1.SetUndoPeriodResponse\x12J\n" +
+	"\tPreferRun\x12\x1d.phasordb.v1.PreferRunRequest\x1a\x1e.phasordb.v1.PreferRunResponse\x12M\n" +
+	"\fPreferOwnRun\x12\x1d.phasordb.v1.PreferRunRequest\x1a\x1e.phasordb.v1.PreferRunResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_storage_proto_rawDescOnce sync.Once
@@ -960,74 +1084,81 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_storage_proto_rawDescData
 }
 
-var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_phasordb_v1_storage_proto_goTypes = []any{
-	(*GetPinsRequest)(nil),        // 0: phasordb.v1.GetPinsRequest
-	(*GetPinsResponse)(nil),       // 1: phasordb.v1.GetPinsResponse
-	(*RelocateRequest)(nil),       // 2: phasordb.v1.RelocateRequest
-	(*RelocateResponse)(nil),      // 3: phasordb.v1.RelocateResponse
-	(*VerifyRangeRequest)(nil),    // 4: phasordb.v1.VerifyRangeRequest
-	(*VerifyRangeResponse)(nil),   // 5: phasordb.v1.VerifyRangeResponse
-	(*Damage)(nil),                // 6: phasordb.v1.Damage
-	(*DropDamageRequest)(nil),     // 7: phasordb.v1.DropDamageRequest
-	(*DropDamageResponse)(nil),    // 8: phasordb.v1.DropDamageResponse
-	(*MeasureStoreRequest)(nil),   // 9: phasordb.v1.MeasureStoreRequest
-	(*MeasureStoreResponse)(nil),  // 10: phasordb.v1.MeasureStoreResponse
-	(*FindProbeRequest)(nil),      // 11: phasordb.v1.FindProbeRequest
-	(*FindProbeResponse)(nil),     // 12: phasordb.v1.FindProbeResponse
-	(*SetRetentionRequest)(nil),   // 13: phasordb.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),  // 14: phasordb.v1.SetRetentionResponse
-	(*Stream)(nil),                // 15: phasordb.v1.Stream
-	(*Interval)(nil),              // 16: phasordb.v1.Interval
-	(*CallTicket)(nil),            // 17: phasordb.v1.CallTicket
-	(*CaptureRangesRequest)(nil),  // 18: phasordb.v1.CaptureRangesRequest
-	(*BackUpDataRequest)(nil),     // 19: phasordb.v1.BackUpDataRequest
-	(*CopyRangesRequest)(nil),     // 20: phasordb.v1.CopyRangesRequest
-	(*UndoDeletionsRequest)(nil),  // 21: phasordb.v1.UndoDeletionsRequest
-	(*SetUndoPeriodRequest)(nil),  // 22: phasordb.v1.SetUndoPeriodRequest
-	(*CaptureRangesResponse)(nil), // 23: phasordb.v1.CaptureRangesResponse
-	(*BackUpDataResponse)(nil),    // 24: phasordb.v1.BackUpDataResponse
-	(*CopyRangesResponse)(nil),    // 25: phasordb.v1.CopyRangesResponse
-	(*UndoDeletionsResponse)(nil), // 26: phasordb.v1.UndoDeletionsResponse
-	(*SetUndoPeriodResponse)(nil), // 27: phasordb.v1.SetUndoPeriodResponse
+	(*PreferRunRequest)(nil),      // 0: phasordb.v1.PreferRunRequest
+	(*PreferRunResponse)(nil),     // 1: phasordb.v1.PreferRunResponse
+	(*GetPinsRequest)(nil),        // 2: phasordb.v1.GetPinsRequest
+	(*GetPinsResponse)(nil),       // 3: phasordb.v1.GetPinsResponse
+	(*RelocateRequest)(nil),       // 4: phasordb.v1.RelocateRequest
+	(*RelocateResponse)(nil),      // 5: phasordb.v1.RelocateResponse
+	(*VerifyRangeRequest)(nil),    // 6: phasordb.v1.VerifyRangeRequest
+	(*VerifyRangeResponse)(nil),   // 7: phasordb.v1.VerifyRangeResponse
+	(*Damage)(nil),                // 8: phasordb.v1.Damage
+	(*DropDamageRequest)(nil),     // 9: phasordb.v1.DropDamageRequest
+	(*DropDamageResponse)(nil),    // 10: phasordb.v1.DropDamageResponse
+	(*MeasureStoreRequest)(nil),   // 11: phasordb.v1.MeasureStoreRequest
+	(*MeasureStoreResponse)(nil),  // 12: phasordb.v1.MeasureStoreResponse
+	(*FindProbeRequest)(nil),      // 13: phasordb.v1.FindProbeRequest
+	(*FindProbeResponse)(nil),     // 14: phasordb.v1.FindProbeResponse
+	(*SetRetentionRequest)(nil),   // 15: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),  // 16: phasordb.v1.SetRetentionResponse
+	(*Interval)(nil),              // 17: phasordb.v1.Interval
+	(*Stream)(nil),                // 18: phasordb.v1.Stream
+	(*CallTicket)(nil),            // 19: phasordb.v1.CallTicket
+	(*CaptureRangesRequest)(nil),  // 20: phasordb.v1.CaptureRangesRequest
+	(*BackUpDataRequest)(nil),     // 21: phasordb.v1.BackUpDataRequest
+	(*CopyRangesRequest)(nil),     // 22: phasordb.v1.CopyRangesRequest
+	(*UndoDeletionsRequest)(nil),  // 23: phasordb.v1.UndoDeletionsRequest
+	(*SetUndoPeriodRequest)(nil),  // 24: phasordb.v1.SetUndoPeriodRequest
+	(*CaptureRangesResponse)(nil), // 25: phasordb.v1.CaptureRangesResponse
+	(*BackUpDataResponse)(nil),    // 26: phasordb.v1.BackUpDataResponse
+	(*CopyRangesResponse)(nil),    // 27: phasordb.v1.CopyRangesResponse
+	(*UndoDeletionsResponse)(nil), // 28: phasordb.v1.UndoDeletionsResponse
+	(*SetUndoPeriodResponse)(nil), // 29: phasordb.v1.SetUndoPeriodResponse
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
-	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
-	15, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
-	16, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
-	6,  // 3: phasordb.v1.MeasureStoreResponse.damages:type_name -> phasordb.v1.Damage
-	17, // 4: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
-	0,  // 5: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
-	2,  // 6: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
-	4,  // 7: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
-	7,  // 8: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
-	9,  // 9: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	11, // 10: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
-	13, // 11: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	18, // 12: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	19, // 13: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
-	20, // 14: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
-	21, // 15: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	21, // 16: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	22, // 17: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	1,  // 18: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 19: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 20: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 21: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	10, // 22: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	12, // 23: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	14, // 24: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	23, // 25: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	24, // 26: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
-	25, // 27: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
-	26, // 28: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	26, // 29: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	27, // 30: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	17, // 0: phasordb.v1.PreferRunRequest.intervals:type_name -> phasordb.v1.Interval
+	8,  // 1: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
+	18, // 2: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
+	17, // 3: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
+	8,  // 4: phasordb.v1.MeasureStoreResponse.damages:type_name -> phasordb.v1.Damage
+	19, // 5: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
+	2,  // 6: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
+	4,  // 7: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
+	6,  // 8: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
+	9,  // 9: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
+	11, // 10: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
+	13, // 11: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
+	15, // 12: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	20, // 13: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
+	21, // 14: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	22, // 15: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	23, // 16: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	23, // 17: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	24, // 18: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	0,  // 19: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
+	0,  // 20: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
+	3,  // 21: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	5,  // 22: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	7,  // 23: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	10, // 24: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	12, // 25: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	14, // 26: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	16, // 27: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	25, // 28: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	26, // 29: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	27, // 30: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	28, // 31: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	28, // 32: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	29, // 33: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	1,  // 34: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
+	1,  // 35: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
+	21, // [21:36] is the sub-list for method output_type
+	6,  // [6:21] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_storage_proto_init() }
@@ -1046,7 +1177,7 @@ func file_phasordb_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_storage_proto_rawDesc), len(file_phasordb_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

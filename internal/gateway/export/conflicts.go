@@ -8,9 +8,6 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// preferenceBytes covers the scan and the unacknowledged writes of Client.PreferRun.
-const preferenceBytes = fullScanBytes + 8<<20
-
 // writeConflicts lists one record for each conflict, with its runs as children.
 func (r *Request) writeConflicts(ctx context.Context) error {
 	streams, interval, err := r.selectData(ctx, false)
@@ -68,7 +65,7 @@ func (r *Request) PreferRun(ctx context.Context) (pointCount uint64, _ error) {
 	}
 	streams, interval, err := r.selectData(ctx, true)
 	if err == nil {
-		err = r.reserveMemory(ctx, preferenceBytes)
+		err = r.reserveMemory(ctx, fullScanBytes)
 	}
 	if err != nil {
 		return 0, err
@@ -76,7 +73,7 @@ func (r *Request) PreferRun(ctx context.Context) (pointCount uint64, _ error) {
 	pointCount, err = r.Client.PreferRun(ctx, series.ListIDs(streams), interval, run)
 	if err != nil {
 		failure := *series.AsError(err)
-		failure.MayBeStored = failure.MayBeStored || failure.Retryable() // Its earlier writes can be stored.
+		failure.MayBeStored = failure.MayBeStored || failure.Retryable() // Its earlier steps can be stored.
 		return 0, &failure
 	}
 	if pointCount == 0 {

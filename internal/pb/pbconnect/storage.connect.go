@@ -70,6 +70,12 @@ const (
 	// StorageServiceSetUndoPeriodProcedure is the fully-qualified name of the StorageService's
 	// SetUndoPeriod RPC.
 	StorageServiceSetUndoPeriodProcedure = "/phasordb.v1.StorageService/SetUndoPeriod"
+	// StorageServicePreferRunProcedure is the fully-qualified name of the StorageService's PreferRun
+	// RPC.
+	StorageServicePreferRunProcedure = "/phasordb.v1.StorageService/PreferRun"
+	// StorageServicePreferOwnRunProcedure is the fully-qualified name of the StorageService's
+	// PreferOwnRun RPC.
+	StorageServicePreferOwnRunProcedure = "/phasordb.v1.StorageService/PreferOwnRun"
 )
 
 // StorageServiceClient is a client for the phasordb.v1.StorageService service.
@@ -100,6 +106,10 @@ type StorageServiceClient interface {
 	UndoOwnDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
 	// SetUndoPeriod changes the time for which the whole cluster can undo a deletion.
 	SetUndoPeriod(context.Context, *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error)
+	// PreferRun copies the points of a run to a preference, in any ranges. It is idempotent.
+	PreferRun(context.Context, *pb.PreferRunRequest) (*pb.PreferRunResponse, error)
+	// PreferOwnRun is the part of PreferRun that concerns ranges of the node.
+	PreferOwnRun(context.Context, *pb.PreferRunRequest) (*pb.PreferRunResponse, error)
 }
 
 // NewStorageServiceClient constructs a client for the phasordb.v1.StorageService service. By
@@ -191,6 +201,18 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("SetUndoPeriod")),
 			connect.WithClientOptions(opts...),
 		),
+		preferRun: connect.NewClient[pb.PreferRunRequest, pb.PreferRunResponse](
+			httpClient,
+			baseURL+StorageServicePreferRunProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("PreferRun")),
+			connect.WithClientOptions(opts...),
+		),
+		preferOwnRun: connect.NewClient[pb.PreferRunRequest, pb.PreferRunResponse](
+			httpClient,
+			baseURL+StorageServicePreferOwnRunProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("PreferOwnRun")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -209,6 +231,8 @@ type storageServiceClient struct {
 	undoDeletions    *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
 	undoOwnDeletions *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
 	setUndoPeriod    *connect.Client[pb.SetUndoPeriodRequest, pb.SetUndoPeriodResponse]
+	preferRun        *connect.Client[pb.PreferRunRequest, pb.PreferRunResponse]
+	preferOwnRun     *connect.Client[pb.PreferRunRequest, pb.PreferRunResponse]
 }
 
 // GetPins calls phasordb.v1.StorageService.GetPins.
@@ -328,6 +352,24 @@ func (c *storageServiceClient) SetUndoPeriod(ctx context.Context, req *pb.SetUnd
 	return nil, err
 }
 
+// PreferRun calls phasordb.v1.StorageService.PreferRun.
+func (c *storageServiceClient) PreferRun(ctx context.Context, req *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	response, err := c.preferRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PreferOwnRun calls phasordb.v1.StorageService.PreferOwnRun.
+func (c *storageServiceClient) PreferOwnRun(ctx context.Context, req *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	response, err := c.preferOwnRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StorageServiceHandler is an implementation of the phasordb.v1.StorageService service.
 type StorageServiceHandler interface {
 	// GetPins tells the garbage collector what the node may still read or commit.
@@ -356,6 +398,10 @@ type StorageServiceHandler interface {
 	UndoOwnDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
 	// SetUndoPeriod changes the time for which the whole cluster can undo a deletion.
 	SetUndoPeriod(context.Context, *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error)
+	// PreferRun copies the points of a run to a preference, in any ranges. It is idempotent.
+	PreferRun(context.Context, *pb.PreferRunRequest) (*pb.PreferRunResponse, error)
+	// PreferOwnRun is the part of PreferRun that concerns ranges of the node.
+	PreferOwnRun(context.Context, *pb.PreferRunRequest) (*pb.PreferRunResponse, error)
 }
 
 // NewStorageServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -443,6 +489,18 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("SetUndoPeriod")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServicePreferRunHandler := connect.NewUnaryHandlerSimple(
+		StorageServicePreferRunProcedure,
+		svc.PreferRun,
+		connect.WithSchema(storageServiceMethods.ByName("PreferRun")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServicePreferOwnRunHandler := connect.NewUnaryHandlerSimple(
+		StorageServicePreferOwnRunProcedure,
+		svc.PreferOwnRun,
+		connect.WithSchema(storageServiceMethods.ByName("PreferOwnRun")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.StorageService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StorageServiceGetPinsProcedure:
@@ -471,6 +529,10 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceUndoOwnDeletionsHandler.ServeHTTP(w, r)
 		case StorageServiceSetUndoPeriodProcedure:
 			storageServiceSetUndoPeriodHandler.ServeHTTP(w, r)
+		case StorageServicePreferRunProcedure:
+			storageServicePreferRunHandler.ServeHTTP(w, r)
+		case StorageServicePreferOwnRunProcedure:
+			storageServicePreferOwnRunHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -530,4 +592,12 @@ func (UnimplementedStorageServiceHandler) UndoOwnDeletions(context.Context, *pb.
 
 func (UnimplementedStorageServiceHandler) SetUndoPeriod(context.Context, *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.SetUndoPeriod is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) PreferRun(context.Context, *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.PreferRun is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) PreferOwnRun(context.Context, *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.PreferOwnRun is not implemented"))
 }

@@ -63,7 +63,8 @@ func TestEachPathAcceptsExactlyItsScopes(t *testing.T) {
 		"write delete admin": {"GET " + transport.WritePath, "GET " + transport.AggregatePath},
 		"admin": {"GET " + transport.AppendPath, "POST " + pbconnect.JournalServiceSealProcedure, "POST " + pbconnect.JournalServiceAttestProcedure,
 			"POST " + pbconnect.NodeServiceHandOffProcedure, "GET /debug/pprof/", "GET /assets/../debug/pprof/", "POST /", "GET /v1/unlisted", "CONNECT /",
-			"GET /v1/audit", "POST " + pbconnect.AuditServiceStoreAuditEntriesProcedure, "PATCH /v1/streams", "POST /v1/conflicts/prefer"},
+			"GET /v1/audit", "POST " + pbconnect.AuditServiceStoreAuditEntriesProcedure, "PATCH /v1/streams", "POST /v1/conflicts/prefer",
+			"POST " + pbconnect.StorageServicePreferRunProcedure, "POST " + pbconnect.StorageServicePreferOwnRunProcedure},
 	} {
 		for _, target := range requests {
 			for _, name := range []string{"anonymous", "read", "write", "delete", "admin"} {

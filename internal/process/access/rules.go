@@ -67,6 +67,8 @@ var rules = addQueryRules(map[string]rule{
 	"DELETE /v1/streams": deleters,
 	transport.WritePath:  producers, // audit.WriteAuthorizer checks the scope of each mutation.
 
+	pbconnect.StorageServicePreferRunProcedure: writers,
+
 	// A collector learns whether a stream that it has tried to create belongs to its device.
 	pbconnect.QueryServiceDescribeDeclarationsProcedure: writers,
 
@@ -99,7 +101,7 @@ var matcher = func() *http.ServeMux {
 func findRule(request *http.Request) (_ rule, needsRead bool) {
 	_, pattern := matcher.Handler(request)
 	if found, ok := rules[pattern]; ok {
-		return found, pattern == updateTagsPattern || pattern == preferRunPattern
+		return found, pattern == updateTagsPattern || pattern == preferRunPattern || pattern == pbconnect.StorageServicePreferRunProcedure
 	}
 	return admins, false
 }

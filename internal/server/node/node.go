@@ -111,6 +111,7 @@ type TreeStore interface {
 	RequireAppliedDeletions(ctx context.Context, root []byte) error
 	ReadMarks(ctx context.Context, root []byte) ([]byte, error)
 	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
+	PlanPreference(ids []series.StreamID, intervals []series.Interval, run, copyID series.RunID) *tree.Preference
 }
 
 // Dependencies are a node's access to the outside.

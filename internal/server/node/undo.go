@@ -34,12 +34,16 @@ func (n *Node) UndoDeletions(ctx context.Context, request *pb.UndoDeletionsReque
 		return nil, err
 	}
 	slog.Info("undid deletions", "count", len(request.Deletions))
-	// No journal has the restored points, so a restore of the config store needs their roots.
+	return &pb.UndoDeletionsResponse{}, n.saveCommittedSteps(ctx)
+}
+
+// saveCommittedSteps stores a checkpoint. No journal has the points of a step, so a restore of the config store needs its root.
+func (n *Node) saveCommittedSteps(ctx context.Context) error {
 	state, err := n.configStore.ReadState(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &pb.UndoDeletionsResponse{}, n.saveCheckpoint(ctx, state)
+	return n.saveCheckpoint(ctx, state)
 }
 
 func (n *Node) groupDeletions(deletions []*pb.Deletion) map[uint32][]*pb.Deletion {
@@ -66,12 +70,19 @@ func (n *Node) UndoOwnDeletions(ctx context.Context, request *pb.UndoDeletionsRe
 		return &pb.UndoDeletionsResponse{}, n.expireAllDeletions(ctx, inc, request, hold.PinRange)
 	}
 	undos, err := n.planUndos(ctx, inc, request.Deletions, hold.PinRange)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.UndoDeletionsResponse{}, inc.commitAllSteps(ctx, undos)
+}
+
+func (inc *incarnation) commitAllSteps(ctx context.Context, undos []flush.RangeUndo) (err error) {
 	for err == nil && len(undos) > 0 {
 		if err = ctx.Err(); err == nil {
 			undos, err = inc.flusher.CommitUndoStep(inc.ctx, undos, inc.changeLog.Suspend)
 		}
 	}
-	return &pb.UndoDeletionsResponse{}, err
+	return err
 }
 
 // planUndos first flushes the deletions, which gives each of them a record in the undo log of its range.
@@ -90,7 +101,7 @@ func (n *Node) planUndos(ctx context.Context, inc *incarnation, deletions []*pb.
 			requested[tree.DeletionKey{Stream: deletion.Stream.ID, ID: deletion.ID}] = true
 		}
 		undos[position].RangeEpoch = cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
-		undos[position].Undo, err = n.trees.PlanUndo(ctx, record.Root, requested)
+		undos[position].Steps, err = n.trees.PlanUndo(ctx, record.Root, requested)
 		return err
 	})
 	if err != nil {

@@ -204,6 +204,14 @@ func (r remoteServer) SetUndoPeriod(
 	return callNode(ctx, r, peer.Node.SetUndoPeriod, request)
 }
 
+func (r remoteServer) PreferRun(ctx context.Context, request *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	return callNode(ctx, r, peer.Node.PreferRun, request)
+}
+
+func (r remoteServer) PreferOwnRun(ctx context.Context, request *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	return callNode(ctx, r, peer.Node.PreferOwnRun, request)
+}
+
 func (r remoteServer) BackUpData(ctx context.Context, request *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
 	return callNode(ctx, r, peer.Node.BackUpData, request)
 }

@@ -15,10 +15,16 @@ const (
 	maxUndoStepRanges = 64
 )
 
-// RangeUndo is the undo of one range, which has no pending slice.
+// Steps is a *tree.Undo or a *tree.Preference. Both derive their writes from the root to which they add them.
+type Steps interface {
+	PrepareStep(ctx context.Context, root []byte, maxBytes int) (tree.UndoStep, error)
+	IsFinished() bool
+}
+
+// RangeUndo is the undo or the preference of one range, which has no pending slice.
 type RangeUndo struct {
 	cluster.RangeEpoch
-	*tree.Undo
+	Steps
 }
 
 // CommitUndoStep commits the next step of the first few undos, and returns those that are not finished. The
