@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -10,13 +11,34 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestUndoOmitsExposedValuesIfALaterFlushAppliesTheDeletion(t *testing.T) {
+	expected := series.Points{Times: []int64{0, 2, 4, 5, 7}, Values: []float64{1, 3, 3, 4, 1}}
+	checkRaw(t, undoAfterDroppedWrite(t, series.RunID{}), series.AllTime, expected)
+}
+
+func TestKnownIssueUndoRestoresExposedValueBesideARun(t *testing.T) {
+	points, err := undoAfterDroppedWrite(t, series.MakeRunID(1, 1)).ReadAt(t.Context(), []int64{2})
+	require.NoError(t, err)
+	if points.Values[0] == 1 {
+		err = errors.New("the value that the dropped write had replaced is preferred")
+	}
+	expectedfailure.RequireFailure(t, err, "had replaced is preferred")
+}
+
+// undoAfterDroppedWrite writes the value 1, drops the deferred write of 2, and writes 3 and 4 in laterRun.
+// A later flush applies their deletion, which it then undoes.
+func undoAfterDroppedWrite(t *testing.T, laterRun series.RunID) *treeread.Reader {
 	r, id, random := newTestRange(t, defaultShape), testIDs[0], rand.New(rand.NewPCG(1, 2))
 	writeAndFlush := func(value float64, times ...int64) {
+		var run series.RunID
+		if value > 2 {
+			run = laterRun
+		}
 		for _, time := range times {
-			r.write(id, series.Points{Times: []int64{time}, Values: []float64{value}})
+			r.writeRun(id, run, series.Points{Times: []int64{time}, Values: []float64{value}})
 		}
 		r.flushDeferring()
 	}
@@ -44,7 +66,7 @@ func TestUndoOmitsExposedValuesIfALaterFlushAppliesTheDeletion(t *testing.T) {
 		r.flushDeferring()
 	}
 	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
-	checkRaw(t, r.openStream(id), series.AllTime, series.Points{Times: []int64{0, 2, 4, 5, 7}, Values: []float64{1, 3, 3, 4, 1}})
+	return r.openStream(id)
 }
 
 func TestOnlyGapsWithAPointOrDamageAreOccupied(t *testing.T) {

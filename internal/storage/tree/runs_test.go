@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // testRuns has the ordinary run, a preference and three runs of collectors.
@@ -140,4 +141,47 @@ func TestManyRuns(t *testing.T) {
 			r.verify()
 		})
 	}
+}
+
+func TestPreferenceCopiesWhatEachStepFinds(t *testing.T) {
+	r, ids := newTestRange(t, defaultShape), []series.StreamID{testIDs[0], series.IDFromName("absent"), testIDs[1]}
+	r.checksVersions = true
+	copyID, run := testRuns[1], testRuns[3]
+	for _, id := range testIDs[:2] {
+		r.writeRun(id, testRuns[2], makeRun(0, 1, 20_000, func(int) float64 { return 1 }))
+		r.writeRun(id, run, makeRun(0, 2, 10_000, func(int) float64 { return 2 }))
+	}
+	r.flush(Maintenance{})
+	preference := r.store.PlanPreference(ids, []series.Interval{{Start: 10, End: 9000}, {Start: 15_000, End: 30_000}}, run, copyID)
+	stepCount := 0
+	r.flushAllSteps(preference, 1, func() {
+		if stepCount++; stepCount == 1 {
+			r.getBuffer(testIDs[1]).DeleteInterval(series.Interval{Start: 0, End: 9000})
+			r.flush(Maintenance{})
+		}
+	})
+	require.Greater(t, stepCount, 10)
+	require.EqualValues(t, 4495+2*2500, preference.PointCount)
+	for index, expectedCount := range []int{4495 + 2500, 2500} {
+		var copied series.Points
+		require.NoError(t, r.openStream(testIDs[index]).RawVersions(t.Context(), series.AllTime, func(versions multirun.Points) error {
+			versions.AppendRunTo(&copied, copyID)
+			return nil
+		}))
+		require.Equal(t, slices.Repeat([]float64{2}, expectedCount), copied.Values)
+	}
+}
+
+func TestKnownIssueUnboundedVersionsOfOneTime(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	for index := range int64(2 * multirun.MaxBlockVersions) {
+		r.getBuffer(id).AppendRun(series.MakeRunID(index+1, 0), []int64{0}, []float64{float64(index)})
+	}
+	r.flush(Maintenance{})
+	expectedfailure.RequireFailure(t, r.openStream(id).RawVersions(t.Context(), series.AllTime, func(versions multirun.Points) error {
+		if len(versions.Times) > multirun.MaxBlockVersions {
+			return fmt.Errorf("a read holds %d versions at once", len(versions.Times))
+		}
+		return nil
+	}), "versions at once")
 }

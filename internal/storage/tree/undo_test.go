@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -91,6 +92,16 @@ func (r *undoRange) undoRandomly(g *generator) {
 func (r *testRange) undo(requested DeletionSet, stepBytes int, afterStep func()) {
 	undo, err := r.store.PlanUndo(r.Context(), r.state.Root, requested)
 	require.NoError(r, err)
+	r.flushAllSteps(undo, stepBytes, afterStep)
+}
+
+// stepSource is an Undo or a Preference.
+type stepSource interface {
+	PrepareStep(ctx context.Context, root []byte, maxBytes int) (UndoStep, error)
+	IsFinished() bool
+}
+
+func (r *testRange) flushAllSteps(undo stepSource, stepBytes int, afterStep func()) {
 	for !undo.IsFinished() {
 		step, err := undo.PrepareStep(r.Context(), r.state.Root, stepBytes)
 		require.NoError(r, err)

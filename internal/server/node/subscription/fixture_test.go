@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +42,7 @@ type testRange struct {
 	flushCount          int
 	listingCount        int
 	streamSnapshotCount int
+	streamSnapshotDelay time.Duration
 	// A restore returns to savedRoot, which lacks the flushed records in unsaved.
 	savedRoot []byte
 	unsaved   testRecords
@@ -208,7 +210,9 @@ func (r *testRange) SnapshotRanges(_ context.Context, ranges []uint32) ([]tree.R
 func (r *testRange) SnapshotStreams(_ context.Context, ids []series.StreamID) ([]tree.RangeState, func(), error) {
 	r.mutex.Lock()
 	r.streamSnapshotCount++
+	delay := r.streamSnapshotDelay
 	r.mutex.Unlock()
+	time.Sleep(delay)
 	return r.takeSnapshots(len(ids))
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -17,6 +19,11 @@ const (
 	streamsPerSnapshot = 256
 	// The histories are discarded when there are minRunHistories more than twice the selected streams.
 	minRunHistories = 1024
+	// A read costs about the same for one time of a stream as for many. The next one therefore waits readPauseFactor
+	// times as long as the last one took, but at most maxReadPause, or until the streams have maxUndecidedTimes on average.
+	readPauseFactor   = 3
+	maxReadPause      = time.Second
+	maxUndecidedTimes = 128
 )
 
 // runFilter turns the writes of runs into ordinary writes of the preferred values. A point that loses to
@@ -29,6 +36,7 @@ type runFilter struct {
 	undecided           map[*pb.Stream][]int64
 	undecidedStreams    []*pb.Stream
 	undecidedPointCount int
+	nextReadTime        time.Time
 	// outcomes belongs to one mutation.
 	outcomes map[*runWrite]runOutcome
 }
@@ -96,6 +104,20 @@ func (f *runFilter) addUndecided(stream *pb.Stream, times []int64) {
 	f.undecidedPointCount += len(times)
 }
 
+func (f *runFilter) hasUndecided() bool { return len(f.undecidedStreams) > 0 }
+
+func (f *runFilter) isFull(pagePoints int) bool {
+	return f.undecidedPointCount >= pagePoints+maxUndecidedTimes*len(f.undecidedStreams)
+}
+
+func (f *runFilter) isReadDue(now time.Time) bool { return !now.Before(f.nextReadTime) }
+
+// requestRead ends the pause, and reports whether there is anything to read.
+func (f *runFilter) requestRead() bool {
+	f.nextReadTime = time.Time{}
+	return f.hasUndecided()
+}
+
 // forwardRun sends the points of a run that are known to be preferred.
 func (s *sender) forwardRun(group *rangeGroup, source writebuffer.Mutation) error {
 	columns, block := s.builder.getProjection(source.Columns, group.selected), &s.builder.block
@@ -136,36 +158,57 @@ func selectFrames(frames batch.Frames, times []int64) batch.Frames {
 	return selected
 }
 
-// sendUndecided sends the stored values at the undecided times. They can be newer than the
-// position of group. That is harmless, because the entries up to their snapshot follow.
-func (s *sender) sendUndecided(ctx context.Context, group *rangeGroup) error {
-	filter := &s.runs
-	for streams := range slices.Chunk(filter.undecidedStreams, streamsPerSnapshot) {
-		ids, points, lastTimes := make([]series.StreamID, len(streams)), make([]series.Points, len(streams)), make([]int64, len(streams))
-		for index, stream := range streams {
-			ids[index] = stream.ToSeries().ID
-		}
-		err := readSnapshot(ctx, s.Server, s.Log.senderSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) (err error) {
-			points[index], lastTimes[index], err = s.readUndecided(ctx, state, ids[index], filter.undecided[streams[index]])
-			return err
-		})
-		if err == nil {
-			err = s.Log.confirmLive(group) // Otherwise the snapshots can have points of an undo, which no entry has.
-		}
-		if err != nil {
+// sendUndecided sends the stored values at the undecided times, which belong to the first group, and then reports its progress.
+// They can be newer than its position. That is harmless, because the entries up to their snapshot follow.
+func (s *sender) sendUndecided(ctx context.Context) error {
+	if !s.runs.hasUndecided() {
+		return nil
+	}
+	startTime := s.Scheduler.Now()
+	for s.runs.hasUndecided() {
+		if err := admission.RunInClass(ctx, admission.Query, s.addUndecidedPage); err != nil {
 			return err
 		}
-		for index, stream := range streams {
-			if history := filter.histories[stream]; history != nil {
-				history.lastStoredTime = min(history.lastStoredTime, lastTimes[index])
-			}
-			for start := 0; start < len(points[index].Times); start += batch.MaxPoints {
-				s.builder.addChange(newWrite(stream, points[index].Slice(start, min(start+batch.MaxPoints, len(points[index].Times)))))
-			}
+		s.isHeartbeatDue = true
+		if err := s.sendIfDue(); err != nil {
+			return err
 		}
 	}
-	clear(filter.undecided)
-	filter.undecidedStreams, filter.undecidedPointCount = nil, 0
+	s.runs.nextReadTime = s.Scheduler.Now().Add(min(readPauseFactor*s.Scheduler.Since(startTime), maxReadPause))
+	return nil
+}
+
+// addUndecidedPage decides the first streams, which have about Limits.PagePoints undecided times.
+func (s *sender) addUndecidedPage(ctx context.Context) error {
+	filter, pointCount := &s.runs, 0
+	var ids []series.StreamID
+	for _, stream := range filter.undecidedStreams {
+		ids, pointCount = append(ids, stream.ToSeries().ID), pointCount+len(filter.undecided[stream])
+		if len(ids) == streamsPerSnapshot || pointCount >= s.Limits.PagePoints {
+			break
+		}
+	}
+	streams, points, lastTimes := filter.undecidedStreams[:len(ids)], make([]series.Points, len(ids)), make([]int64, len(ids))
+	err := readSnapshot(ctx, s.Server, s.Log.senderSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) (err error) {
+		points[index], lastTimes[index], err = s.readUndecided(ctx, state, ids[index], filter.undecided[streams[index]])
+		return err
+	})
+	if err == nil {
+		err = s.Log.confirmLive(s.groups[0]) // Otherwise the snapshots can have points of an undo, which no entry has.
+	}
+	if err != nil {
+		return err
+	}
+	for index, stream := range streams {
+		if history := filter.histories[stream]; history != nil {
+			history.lastStoredTime = min(history.lastStoredTime, lastTimes[index])
+		}
+		for start := 0; start < len(points[index].Times); start += batch.MaxPoints {
+			s.builder.addChange(newWrite(stream, points[index].Slice(start, min(start+batch.MaxPoints, len(points[index].Times)))))
+		}
+		delete(filter.undecided, stream)
+	}
+	filter.undecidedStreams, filter.undecidedPointCount = filter.undecidedStreams[len(ids):], filter.undecidedPointCount-pointCount
 	return nil
 }
 

@@ -2,11 +2,14 @@ package subscription
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 var runStreams = []series.Stream{series.Named("a"), series.Named("b"), series.Named("c")}
@@ -36,11 +40,18 @@ func (r *testRange) writeRun(streams []series.Stream, rank int, times []int64) {
 	r.log.Append([]writebuffer.Mutation{{Mutation: mutation, Columns: new(writebuffer.Set).Bind(nil, ids)}})
 }
 
+func (r *testRange) setStreamSnapshotDelay(delay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.streamSnapshotDelay = delay
+}
+
 // runMirror applies the responses of one live session.
 type runMirror struct {
-	content    content
-	layouts    map[uint64]*pb.Layout
-	pointCount int
+	content       content
+	layouts       map[uint64]*pb.Layout
+	pointCount    int
+	afterResponse atomic.Pointer[func(*pb.SubscribeResponse)]
 }
 
 func (r *testRange) startRunMirror(ctx context.Context) *runMirror {
@@ -55,6 +66,9 @@ func (r *testRange) startRunMirror(ctx context.Context) *runMirror {
 		}
 		for _, mutation := range response.Changes.Mutations {
 			m.applyMutation(r.t, mutation)
+		}
+		if afterResponse := m.afterResponse.Load(); afterResponse != nil {
+			(*afterResponse)(response)
 		}
 	})
 	return m
@@ -86,12 +100,14 @@ func (m *runMirror) applyMutation(t *testing.T, mutation *pb.Mutation) {
 }
 
 func TestSubscriberHasThePreferredValues(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		runWithRange(t, func(t *testing.T, r *testRange) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			random, m, expected := rand.New(rand.NewPCG(seed, 0)), r.startRunMirror(ctx), content{"a": {}, "b": {}, "c": {}}
+			r.setStreamSnapshotDelay(time.Duration(seed/8) * time.Millisecond) // The session then pauses between its reads.
 			for now := range int64(500) {
+				time.Sleep(time.Duration(seed/8) * time.Millisecond)
 				start := max(now-[]int64{0, 0, 1, 5, 300}[random.IntN(5)], 0)
 				switch stream, choice := runStreams[random.IntN(3)], random.IntN(40<<(seed%3*2)); choice {
 				case 0:
@@ -117,6 +133,7 @@ func TestSubscriberHasThePreferredValues(t *testing.T) {
 					}
 				}
 				if seed%2 == 0 || random.IntN(10) == 0 {
+					time.Sleep(time.Duration(seed/8) * 2 * maxReadPause)
 					synctest.Wait()
 					require.Equal(t, expected, m.content, "seed=%d now=%d", seed, now)
 				}
@@ -146,5 +163,57 @@ func TestLiveRunsOfTwoCollectorsNeedOneRead(t *testing.T) {
 		require.Equal(t, makeValues(0, frameCount, 1), m.content["c"])
 		require.Equal(t, frameCount*len(runStreams), m.pointCount)
 		require.Equal(t, 1, r.streamSnapshotCount-initialCount)
+	})
+}
+
+func TestSlowReadsOfUndecidedTimesAreCombined(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		const frameCount, frameInterval, readDuration = 1000, 10 * time.Millisecond, 50 * time.Millisecond
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		r.limits = DefaultLimits
+		m := r.startRunMirror(ctx)
+		r.writeRun(runStreams, 1, []int64{1e18}) // All earlier times are then undecided.
+		synctest.Wait()
+		r.setStreamSnapshotDelay(readDuration)
+		initialCount, initialSequence := r.streamSnapshotCount, r.getClosedSequence()
+		var reportedCount atomic.Int64
+		m.afterResponse.Store(new(func(response *pb.SubscribeResponse) {
+			reportedCount.Store(int64(response.Sequence - initialSequence))
+			if receivedCount := int64(len(m.content["c"]) - 1); receivedCount < reportedCount.Load() {
+				t.Errorf("the progress covers %d frames, of which the subscriber has %d", reportedCount.Load(), receivedCount)
+			}
+		}))
+		for frame := range int64(frameCount) {
+			r.writeRun(runStreams, 2, []int64{frame})
+			time.Sleep(frameInterval)
+		}
+		synctest.Wait()
+		require.Greater(t, reportedCount.Load(), frameCount-int64(maxReadPause/frameInterval), "the progress advances under continuous writes")
+		time.Sleep(maxReadPause)
+		synctest.Wait()
+		require.EqualValues(t, frameCount, reportedCount.Load())
+		require.Less(t, time.Duration(r.streamSnapshotCount-initialCount)*readDuration, frameCount*frameInterval/3, "time spent on reads")
+	})
+}
+
+func TestKnownIssueReadOfUndecidedTimesBlocksOtherStreams(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m := r.startRunMirror(ctx)
+		r.setStreamSnapshotDelay(2 * time.Minute)
+		r.writeRun(runStreams[:1], 1, []int64{0})
+		synctest.Wait()
+		r.write(runStreams[1], 0, 1, 1)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		var err error
+		if len(m.content["b"]) == 0 {
+			err = errors.New("the write to another stream waits for the read")
+		}
+		expectedfailure.RequireFailure(t, err, "waits for the read")
+		cancel()
+		time.Sleep(2 * time.Minute) // The read ends.
 	})
 }

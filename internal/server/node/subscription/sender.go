@@ -7,6 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -29,6 +30,9 @@ type sender struct {
 	isHeartbeatDue bool
 	// closedSequence is a result of GetClosedSequence that every group has passed.
 	closedSequence uint64
+	// progress and sequence are those of the last response. They do not advance while runs has undecided times.
+	progress stamp.Stamp
+	sequence uint64
 	// pageCount is the number of pages of the Log since the last offer.
 	pageCount int
 	// deletionListings holds the newest one of each range, by index.
@@ -53,6 +57,9 @@ func (s *sender) run(ctx context.Context) error {
 			changed, err = s.forwardPage(ctx)
 			return err
 		})
+		if err == nil && s.runs.isReadDue(s.Scheduler.Now()) {
+			err = s.sendUndecided(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -62,7 +69,7 @@ func (s *sender) run(ctx context.Context) error {
 		}
 		s.pageCount++
 		if changed == nil {
-			if err := s.takeOverdueOffer(); err != nil {
+			if err := s.takeOverdueOffer(ctx); err != nil {
 				return err
 			}
 			continue
@@ -70,7 +77,7 @@ func (s *sender) run(ctx context.Context) error {
 		const offered, ticked = 0, 1
 		switch s.Scheduler.Select(task.Channels{offered: s.isOffered, ticked: ticks, changed, ctx.Done()}) {
 		case offered:
-			if err := s.takeOffer(); err != nil {
+			if err := s.takeOffer(ctx); err != nil {
 				return err
 			}
 		case ticked:
@@ -93,20 +100,26 @@ func (s *sender) sendIfDue() error {
 	response := s.builder.takeResponse(selectedCount)
 	response.PermitsVersion3 = true // A client of 0.4.0 otherwise restarts an interrupted catch-up.
 	if len(s.groups) > 0 {
-		response.Progress, response.Sequence = s.groups[0].position.ToMessage(), s.closedSequence
+		if !s.runs.hasUndecided() {
+			s.progress, s.sequence = s.groups[0].position, s.closedSequence
+		}
+		response.Progress, response.Sequence = s.progress.ToMessage(), s.sequence
 	}
 	return s.send(response)
 }
 
-func (s *sender) takeOverdueOffer() error {
+func (s *sender) takeOverdueOffer(ctx context.Context) error {
 	if s.pageCount < maxPagesPerOffer || !task.TryReceive(s.isOffered) {
 		return nil
 	}
-	return s.takeOffer()
+	return s.takeOffer(ctx)
 }
 
 // takeOffer reports the position of the new groups before it reads the Log, which may already lack their next entry.
-func (s *sender) takeOffer() error {
+func (s *sender) takeOffer(ctx context.Context) error {
+	if err := s.sendUndecided(ctx); err != nil {
+		return err
+	}
 	taken := s.offered
 	s.offered = offer{}
 	s.pageCount = 0
@@ -154,20 +167,20 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 		if page.end.Before(entry.stamp) {
 			break
 		}
-		if s.builder.isFull() || s.runs.undecidedPointCount >= s.Limits.PagePoints {
-			return nil, s.sendUndecided(ctx, group)
+		// An entry without points can change the selection.
+		if s.builder.isFull() || (!entry.Kind.HasPoints() || s.runs.isFull(s.Limits.PagePoints)) && s.runs.requestRead() {
+			return nil, nil
 		}
 		if err := s.forwardEntry(ctx, group, entry); err != nil {
 			return nil, err
 		}
 		group.position = entry.stamp
 	}
-	if err := s.sendUndecided(ctx, group); err != nil {
-		return nil, err
-	}
 	group.position = page.end
 	if reachesNextGroup {
-		s.setGroups(s.groups)
+		if !s.runs.requestRead() {
+			s.setGroups(s.groups)
+		}
 		return nil, nil
 	}
 	if page.changed != nil {
@@ -177,11 +190,6 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 }
 
 func (s *sender) forwardEntry(ctx context.Context, group *rangeGroup, entry logEntry) error {
-	if !entry.Kind.HasPoints() { // It can change the selection.
-		if err := s.sendUndecided(ctx, group); err != nil {
-			return err
-		}
-	}
 	if group.deselectRecreatedStreams(entry.stamp) {
 		s.builder.invalidateProjections()
 	}
