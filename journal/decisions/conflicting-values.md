@@ -51,7 +51,11 @@ The new requests are fields of the kinds `Raw` and `Describe`. A node of 0.4.0 w
 | --- | --- |
 | Write the run's values as an ordinary write | Rejected. It replaces the other versions |
 | A mutation that reorders the runs in an interval | Rejected. Atomic, but a third kind of item in deltas, slices, undo records and subscriptions |
-| Copy the run to a new one that ranks first | Chosen. No server code. It is not atomic, and each preference adds a run to the listing |
+| Copy the run to a new one that ranks first | Chosen. Each preference adds a run to the listing |
+
+The client first made that copy, which needed no server code. A review raced it with 40 deletions and corrections, and a deleted point returned in the first round.
+A second read after the write could only have reported that. The owners now make the copy in the steps of an undo, which already order derived points
+before every unflushed mutation. That costs a flush and a catch-up of the range's subscribers for each preference, and about 200 lines.
 
 ## Subscriptions
 
@@ -59,9 +63,22 @@ Forwarding every run write would give a subscriber the value that arrived last. 
 the stream's last time does that for every frame of the second collector. A session therefore keeps about a second of (run, times) for each stream, in an immutable list that
 the streams of a device share. In a test with two collectors 30 frames apart, 1,000 frames need one read, and each point is delivered once.
 
+A review then measured a subscriber of 5,000 streams at 30 Hz, with two writers of single frames and two nodes, for 10 s. The session had read after each page of 256 log entries,
+which is about once for each point. With one writer 6 s behind, the subscriber received none of the last 8 s, also of the leading writer. A longer list would only move that limit,
+and costs each session 8 bytes for each point. The session now pauses between rounds of reads, and holds its progress back. Each number is from one run on an overloaded machine.
+
+| Writers | Latency before, p50 and p99 | Latency after | Cores of both nodes, after |
+| --- | --- | --- | --- |
+| Two without runs | 12 ms, 51 ms | Not measured | 0.62 (before) |
+| Two runs in step | 18 ms, 169 ms | 10 ms, 35 ms | 0.76 |
+| Two runs, 6 s apart | No delivery | 190 ms, 1.2 s | 1.28 |
+| Two runs after a point in the future | Not measured | 1.2 s, 2.3 s | 1.06 |
+
 ## Limits that remain
 
 - All versions of one time share a leaf. The server cannot refuse a version without reading, and must not drop one, so only the producers bound their number. A test stores 24,576.
+  On a real node, 1 million versions took 2.8 s to flush and raised its peak memory to 0.7 GB, and 3 million took 34 s and 1.6 GB. Both read back.
+- A session forwards nothing during a round of reads, so a backlog during an outage of the object store can stop it.
 - After a repair has dropped a deferred write, an undo in a later flush treats a later run write as having replaced the lost point. It can thus restore an older value at that time, which the
   live stream also had after the repair. Omitting those times instead would lose intact frames, which is the common case.
 
@@ -76,6 +93,9 @@ The tree's property tests have six more seeds with runs, which also cover copies
 | A session never reads | `TestSeeds` of the simulation |
 | An undo skips times that have a point | `TestUndoGivesTheContentWithoutTheUndoneDeletions` |
 | A query ignores the runs of a leaf that another write overlaps | `TestQueriesMatchAMapUnderRandomOperations` |
+
+`TestRunsMatchAModel` compares real processes with a model, through concurrent runs, writes, deletions, undos, preferences, snapshots, a resuming subscriber, and kills of
+an owner and its successor. It found no difference in the review. A client of 0.4.0 read and subscribed to the preferred values, and nodes of 0.4.0 answered the queries of runs correctly.
 
 ## Lines
 
