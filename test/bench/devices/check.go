@@ -87,6 +87,12 @@ func (c *deviceComparison) compare(preferred version, alternates []version) {
 	for _, alternate := range alternates {
 		c.compareVersion(alternate)
 	}
+	for frameIndex := range c.isStored {
+		timestamp := c.getTime(c.getClockIndex(c.device, frameIndex)).UnixNano()
+		if _, isFound := slices.BinarySearch(preferred[indexChannel].Times, timestamp); !isFound {
+			c.record(&c.WrongAnswers, "a run has frame %d, but an ordinary query omits its time=%d", frameIndex, timestamp)
+		}
+	}
 	isLost := map[int64]bool{}
 	for _, current := range c.deliveries {
 		end := current.end

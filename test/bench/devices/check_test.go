@@ -38,6 +38,7 @@ func TestDeviceComparison(t *testing.T) {
 	}{
 		{name: "Complete", preferred: preferred, alternates: []version{repetition}},
 		{name: "ReplacedFrames", preferred: preferred, expected: [3]int64{5, 0, 0}},
+		{name: "TimesOnlyInARun", preferred: buildVersion([2]int64{0, 20}), alternates: []version{repetition}, expected: [3]int64{0, 0, 5}},
 		{name: "MixedFrames", preferred: mixed, alternates: []version{repetition}, expected: [3]int64{1, 0, 1}},
 		{name: "RepeatedTime", preferred: preferred, alternates: []version{repetition, buildVersion([2]int64{3, 4}, [2]int64{3, 4})}, expected: [3]int64{0, 1, 0}},
 		{name: "UnsentFrame", preferred: preferred, alternates: []version{buildVersion([2]int64{20, 31})}, expected: [3]int64{0, 0, 1}},
