@@ -168,6 +168,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The collector {{ $labels.instance }} has lost frames, which devices do not resend"
+      - alert: PhasorDBSuspectFrames
+        expr: increase(phasordb_collect_suspect_frames_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Frames of {{ $labels.device }} can be stored under a wrong configuration; the collector's log has their times"
       - alert: PhasorDBDeviceClockWentBack
         expr: increase(phasordb_collect_backward_steps_total[10m]) > 0
         labels: {severity: warning}

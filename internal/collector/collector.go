@@ -183,11 +183,18 @@ func (c *Collector) measureHeldFrames() (totalBytes int64, heldSince time.Time) 
 	return totalBytes, heldSince
 }
 
-// limitHeldFrames lets frames wait long for a configuration only within the memory limit.
+// limitHeldFrames lets frames wait long for a configuration only within the memory limit. Copies of decoded frames get what remains.
 func (c *Collector) limitHeldFrames() {
-	if totalBytes, _ := c.measureHeldFrames(); totalBytes+c.spool.GetUsage().MemoryBytes > c.options.MaxMemoryBytes {
-		for _, r := range c.devices.Receivers {
+	heldBytes, _ := c.measureHeldFrames()
+	freeBytes := c.options.MaxMemoryBytes - c.spool.GetUsage().MemoryBytes - heldBytes
+	for _, r := range c.devices.Receivers {
+		if freeBytes < 0 {
 			r.ExpireHeldFrames(time.Now())
+		}
+		if copyBytes := int64(r.GetCopyBytes()); copyBytes > freeBytes {
+			r.DropCopy()
+		} else {
+			freeBytes -= copyBytes
 		}
 	}
 }

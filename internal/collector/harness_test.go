@@ -236,7 +236,7 @@ func listenTCP(t testing.TB) (*tcpDevice, c37118source.Device) {
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return &tcpDevice{t: t, listener: listener}, c37118source.Device{
-		Name: "site", IDCode: testframes.IDCode, Address: "tcp://" + listener.Addr().String(), TrustFirstConfig: true,
+		Name: "site", IDCode: testframes.IDCode, Address: "tcp://" + listener.Addr().String(),
 	}
 }
 

@@ -262,14 +262,13 @@ func TestBacklogsOfDifferentRepetitionsBothSurvive(t *testing.T) {
 	})
 }
 
-func TestDeviceThatAnswersOnceIsConfirmedByOneReconnection(t *testing.T) {
+func TestDeviceThatAnswersOnceLosesNoFrame(t *testing.T) {
 	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
 		p.answersOnce = true
 		h := p.start(memfs.New(), newFakeDestination(), nil)
 		p.sendFrames(0, 1000, 0)
 		require.NoError(t, h.stop())
-		require.Equal(t, 1, h.getCount(source.ConnectionFailures))
-		h.destination.requireFrames(t, testStream, 0, 100, 1)
-		h.destination.requireFrames(t, testStream, 150, 1000, 1)
+		require.Zero(t, h.getCount(source.ConnectionFailures))
+		h.destination.requireFrames(t, testStream, 0, 1000, 1)
 	})
 }

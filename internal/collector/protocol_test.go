@@ -120,7 +120,7 @@ func TestUDPCommandsAreRepeatedUntilAnswered(t *testing.T) {
 			}
 			config := testframes.BuildConfig(1, "VA")
 			h := startCollector(t, memfs.New(), nil, c37118source.Device{
-				Name: "site", IDCode: testframes.IDCode, Address: "udp://" + conn.LocalAddr().String(), Listen: listen, TrustFirstConfig: true,
+				Name: "site", IDCode: testframes.IDCode, Address: "udp://" + conn.LocalAddr().String(), Listen: listen,
 			})
 			replies := [][]byte{testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 0, 10)}
 			for index, command := range []c37118.Command{c37118.CommandSendConfig2, c37118.CommandStart} {

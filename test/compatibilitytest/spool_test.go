@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -55,26 +56,28 @@ tags = { substation = "north" }
 func (c *testCluster) drainSpool(spoolDirectory string) {
 	collector, _ := c.startCollector(spoolDirectory, "idle", 2)
 	isDrained := func() bool {
-		return len(listFiles(spoolDirectory, "*.mirror"))+len(listFiles(spoolDirectory, "*.spool")) == 0
+		return !slices.ContainsFunc([]string{"*.open", "*.segment", "*.mirror", "*.spool"}, func(pattern string) bool {
+			return len(listFiles(spoolDirectory, pattern)) > 0
+		})
 	}
 	require.Eventually(c.t, isDrained, waitTimeout, pollInterval, "the spool is not empty")
 	require.NoError(c.t, collector.Process.Signal(syscall.SIGTERM))
 	require.NoError(c.t, collector.Wait())
 }
 
-// fillSpool leaves spool files of a CFG-2 device and a mirror file of a CFG-3 device
+// fillSpool leaves synced segments of a CFG-2 device and an open segment of a CFG-3 device
 // in spoolDirectory. The cluster's nodes must be down.
 func (c *testCluster) fillSpool(spoolDirectory string) {
 	for _, run := range []struct {
 		configFrame int
 		frameType   c37118.FrameType
 		pattern     string
-	}{{2, c37118.TypeConfig2, "*.spool"}, {3, c37118.TypeConfig3, "*.mirror"}} {
+	}{{2, c37118.TypeConfig2, "*.segment"}, {3, c37118.TypeConfig3, "*.open"}} {
 		collector, device := c.startCollector(spoolDirectory, fmt.Sprintf("cfg%d", run.configFrame), run.configFrame)
 		_, err := device.Write(encodeDeviceFrames(run.frameType))
 		require.NoError(c.t, err)
 		waitForFile(c.t, spoolDirectory, run.pattern)
-		time.Sleep(200 * time.Millisecond) // A mirror file exists before it is complete.
+		time.Sleep(200 * time.Millisecond) // An open segment exists before it is complete.
 		require.NoError(c.t, collector.Process.Kill())
 		require.ErrorContains(c.t, collector.Wait(), "killed")
 		require.NotEmpty(c.t, listFiles(spoolDirectory, run.pattern))

@@ -1,7 +1,6 @@
 package naming
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // buildScaledPhasors returns a configuration of float phasors called VA.
@@ -92,12 +90,12 @@ func TestCorrectedTags(t *testing.T) {
 }
 
 // The stream and the configuration are also those of a device whose scale has changed from 600 to 2.
-func TestKnownIssueCorrectedTagsWithoutAnyRecord(t *testing.T) {
-	var err error
-	if !isPlain(t, collectAndCorrect(t, definitionTag), newDirectory(t, nil), 2) {
-		err = errors.New("the channel has left its streams")
-	}
-	expectedfailure.RequireFailure(t, err, "has left its streams")
+func TestCorrectedTagsWithoutAnyRecordCountAsAChange(t *testing.T) {
+	catalog, directory := collectAndCorrect(t, definitionTag), newDirectory(t, nil)
+	alternate := catalog.streams[catalog.collect(t, directory, buildScaledPhasors(2), "magnitude")[0]]
+	require.Equal(t, "site/PMU/VA@"+alternate.Tags[definitionTag]+".magnitude", alternate.Name)
+	catalog.streams[testStream].Tags[definitionTag] = alternate.Tags[definitionTag]
+	require.True(t, isPlain(t, catalog, directory, 2), "the tag returns the channel to its streams")
 }
 
 func TestImportWithTheOtherConfigurationTypeKeepsIntegerAnalogs(t *testing.T) {

@@ -88,7 +88,7 @@ func (l *BatchList) findOpenBatch(schema Schema, run series.RunID) *Batch {
 	return &l.Batches[len(l.Batches)-1]
 }
 
-// UndecodedFrames is data frames that are stored in no stream, as their device sent them.
+// UndecodedFrames is data frames whose configuration is unknown or suspect, or whose clock has stopped, as their device sent them.
 type UndecodedFrames struct {
 	// Before and After are the configuration frames around them. Either can be nil.
 	Before, After []byte

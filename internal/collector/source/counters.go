@@ -30,6 +30,7 @@ const (
 	ForeignFrames
 	UnusedConfigs
 	UndecodableFrames
+	SuspectFrames
 	DroppedFrames
 	ConnectionFailures
 	counterCount
@@ -52,6 +53,7 @@ var counterDefinitions = [counterCount]struct {
 	ForeignFrames:      {"foreign_frames", "frames were ignored: their IDCODE is not configured", slog.LevelWarn},
 	UnusedConfigs:      {"unused_configurations", "configuration frames were not used", slog.LevelWarn},
 	UndecodableFrames:  {"undecodable_frames", "data frames were not stored: their configuration is unknown", slog.LevelError},
+	SuspectFrames:      {"suspect_frames", "stored data frames can have wrong values: the next configuration differs from the unconfirmed one that decoded them", slog.LevelError},
 	DroppedFrames:      {"dropped_frames", "data frames were lost: the buffer is full", slog.LevelError},
 	ConnectionFailures: {"connection_failures", "sessions with the device failed", slog.LevelWarn},
 }

@@ -56,7 +56,7 @@ func measureArchive(directory vfs.FS, names []string) (totalBytes int64) {
 	return totalBytes
 }
 
-// Archive keeps frames that are in no stream. It returns false if the spool, or its share for such frames, is full.
+// Archive keeps frames for an import. It returns false if the spool, or its share for such frames, is full.
 func (s *Spool) Archive(deviceName string, undecoded source.UndecodedFrames) (isAdded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -115,7 +115,7 @@ func (s *Spool) writeUndecodedFrames(next queuedFrames) (names []string, addedBy
 		return nil, 0, err
 	}
 	if file.size == 0 {
-		s.options.Logger.Error("frames that are in no stream are kept in the spool directory, for 'phasordb import'", "device", next.deviceName, "file", name)
+		s.options.Logger.Error("undecoded frames are kept in the spool directory, for 'phasordb import'", "device", next.deviceName, "file", name)
 	}
 	file.size += int64(len(next.Frames))
 	s.archive.lastFiles[next.deviceName] = file

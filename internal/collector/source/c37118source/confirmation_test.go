@@ -9,24 +9,34 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/collector/source"
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // collectSessions runs a TCP device on a simulated clock. In script, | is a new connection, and 0 and 1 are frames with that change bit.
 // A and B are configurations of one size, which are sent only on request; a and b need none. A period is testConfirmationTimeout.
-// M is a minute, and T sets Device.TrustFirstConfig. At !, the collector must end the session, and at ? it must not.
-// The result has the configuration of each frame, or - if it is not stored.
+// M is a minute, and D is DropCopy. At !, the collector must end the session, and at ? it must not.
+// The result has the configuration of each frame, or - if it is not stored. A lowercase letter is a suspect frame
+// that is stored, and of which a copy is kept with both configurations.
 func collectSessions(t *testing.T, script string) (result string, commands []c37118.Command) {
 	r, now, isRequested := newTestReceiver("tcp"), time.Unix(testframes.FirstSecond, 0), false
 	var symbols []byte
 	advanceTime := func(duration time.Duration) {
 		now = now.Add(duration)
-		visitFrames(t, r.TakeOutput(now, false).Batches, func(frameTime int64, magnitudes map[string]float64) {
+		output := r.TakeOutput(now, false)
+		visitFrames(t, output.Batches, func(frameTime int64, magnitudes map[string]float64) {
 			index := int((frameTime - testframes.GetTime(0)) * testframes.Rate / 1e9)
 			symbols[index-1] = "-AB"[int(magnitudes["VA"])/index]
 		})
+		for _, undecoded := range output.Undecoded {
+			for frameTime, magnitude := range readCapture(t, slices.Concat(undecoded.After, undecoded.Frames, undecoded.After)) {
+				if index := int((frameTime - testframes.GetTime(0)) * testframes.Rate / 1e9); symbols[index-1] == 'A' {
+					require.EqualValues(t, 2*index, magnitude)
+					symbols[index-1] = 'a'
+				}
+			}
+		}
 		selected := r.selectCommands(now)
 		commands, isRequested = append(commands, selected...), isRequested || slices.Contains(selected, c37118.CommandSendConfig2)
 	}
@@ -34,8 +44,8 @@ func collectSessions(t *testing.T, script string) (result string, commands []c37
 		switch symbol {
 		case '|':
 			r.startSession(now)
-		case 'T':
-			r.matcher.trustsFirstConfig = true
+		case 'D':
+			r.DropCopy()
 		case 'M':
 			now = now.Add(changeFlagDuration)
 		case '!', '?':
@@ -55,6 +65,9 @@ func collectSessions(t *testing.T, script string) (result string, commands []c37
 		}
 		advanceTime(time.Second / testframes.Rate)
 	}
+	if suspectCount := int(r.counters.Get(source.SuspectFrames)); suspectCount != strings.Count(string(symbols), "a") {
+		symbols = fmt.Appendf(symbols, ", %d suspect", suspectCount)
+	}
 	return string(symbols), commands
 }
 
@@ -67,12 +80,16 @@ func TestConfigurationBeforeTheFirstFrameIsConfirmed(t *testing.T) {
 		{"reconnection, bit after the change", "|A0A0|A1B1", "AABB"},
 		{"bit set only while disconnected", "|A0A0|A0B0", "AA-B"},
 		{"change without a bit before the confirmation", "|A00b0", "--B"},
-		{"no second answer", "|A00.0!", "---"},
-		{"no second answer, trusted", "T|A00.0?", "AAA"},
-		{"one answer for each connection", "|A00.!|A0.0?", "AAAA"},
-		{"one answer, and a break that can hide the bit", "|A00.!M|A0.0!|A0.?", "AAAAA"},
-		{"one answer, and a change before the first frame", "|A0.0b0", "--B"},
-		{"one answer, and a change before the reconnection", "|A00|B0.", "--B"},
+		{"no second answer", "|A00.0?", "AAA"},
+		{"one answer for each connection", "|A00.?|A0.0?M|A0.0?", "AAAAAA"},
+		{"assumption contradicted", "|A0.0b0", "aaB"},
+		{"assumption contradicted at a reconnection", "|A00|B0.", "aaB"},
+		{"assumption contradicted after a break that can hide the bit", "|A0A0M|A0.0b0", "AAaaB"},
+		{"assumption contradicted after the copy has expired", "|A0.MMM0|B0.", "AAB, 2 suspect"},
+		{"assumption contradicted after the copy was dropped", "|A0.D0b0", "AAB, 2 suspect"},
+		{"assumption confirmed before a change", "|A0.0a0b0", "AAAB"},
+		{"assumption confirmed by a reconnection before a change", "|A0.|A0.0b0", "AAAB"},
+		{"assumption before a change with the bit", "|A0.01B1", "AABB"},
 		{"late second answer after an edge", "|A1A1|A0.0B0", "AABBB"},
 		{"late second answer at a start with the bit", "|A1.1B1", "--B"},
 		{"permanent bit and a change after the start", "|A1.1.1b1", "---B"},
@@ -86,8 +103,8 @@ func TestConfigurationBeforeTheFirstFrameIsConfirmed(t *testing.T) {
 }
 
 func TestUnansweredConfirmationStopsNoDevice(t *testing.T) {
-	actual, commands := collectSessions(t, "|A0.0.0.0|A0.0.0.0")
-	require.Equal(t, "AAAAAAAA", actual)
+	actual, commands := collectSessions(t, "|A0.0.0.0")
+	require.Equal(t, "AAAA", actual)
 	require.NotContains(t, commands, c37118.CommandStop)
 }
 
@@ -113,15 +130,24 @@ func TestDeviceThatClosesItsConnectionAtARequestGetsASessionWithoutOne(t *testin
 }
 
 func TestUnansweredConfirmationOfAChangeBitEndsTheSession(t *testing.T) {
-	actual, _ := collectSessions(t, "|A1?1.!1|A1.1..?|B0.0..!|B0.0..?")
+	actual, _ := collectSessions(t, "|A1.1.?1.!|A1.1..?|B0.0..!|B0.0..?")
 	require.Equal(t, "AAAAABBBB", actual)
 }
 
+func TestDeviceThatSendsItsConfigurationOnlyToANewConnectionIsReconnected(t *testing.T) {
+	actual, _ := collectSessions(t, "|A0.01?M1?M1!|A1.1?")
+	require.Equal(t, "AAAAAAA", actual)
+}
+
 // The same bytes come from a device that changed before its first frame, and then set the bit for a short time.
-func TestKnownIssueChangeBeforeTheConfirmation(t *testing.T) {
-	var err error
-	if actual, _ := collectSessions(t, "|A1.1|B0...|B0."); actual != "AABB" {
-		err = fmt.Errorf("the frames are decoded as %s", actual)
+func TestFramesBeforeAChangeDuringTheConfirmationAreKeptUndecoded(t *testing.T) {
+	s := newKillSimulation(t, "tcp")
+	require.Equal(t, "--BB", s.runScript("A1.1|B0...|B0."))
+	require.Len(t, s.undecoded, 1)
+	kept := s.undecoded[0]
+	expected := map[int64]float64{}
+	for _, index := range s.sentIndexes[:2] {
+		expected[testframes.GetTime(index)] = float64(index)
 	}
-	expectedfailure.RequireFailure(t, err, "the frames are decoded as --BB")
+	require.Equal(t, expected, readCapture(t, slices.Concat(kept.Before, kept.Frames, kept.Before)))
 }

@@ -33,9 +33,6 @@ type Device struct {
 	// ConfigFrame is 3 to use CFG-3, and 2 or 0 to use CFG-2.
 	ConfigFrame int               `toml:"config_frame"`
 	Tags        map[string]string `toml:"tags"`
-	// TrustFirstConfig states that the device does not change its configuration between a configuration frame and the next
-	// data frame. It is for a device that sends one configuration frame, ever, whose frames would otherwise stay undecoded.
-	TrustFirstConfig bool `toml:"trust_first_config"`
 }
 
 // LoadDevices reads and validates the TOML device file at path.

@@ -22,6 +22,7 @@ type killSimulation struct {
 	log         []byte
 	sentIndexes []int
 	stored      map[int64]float64
+	undecoded   []source.UndecodedFrames
 }
 
 func newKillSimulation(t *testing.T, network string) *killSimulation {
@@ -71,7 +72,7 @@ func (s *killSimulation) runScript(script string) string {
 		s.now = s.now.Add(time.Second / testframes.Rate)
 		output := s.TakeOutput(s.now, false)
 		addMagnitudes(s.t, s.stored, output.Batches)
-		s.log = applyHeldLog(s.log, output)
+		s.log, s.undecoded = applyHeldLog(s.log, output), append(s.undecoded, output.Undecoded...)
 	}
 	var symbols []byte
 	for _, index := range s.sentIndexes {
@@ -115,7 +116,7 @@ func TestHeldLog(t *testing.T) {
 	})
 	t.Run("IsImportable", func(t *testing.T) {
 		s := newKillSimulation(t, "tcp")
-		require.Equal(t, "---", s.runScript("A00.0"))
+		require.Equal(t, "---", s.runScript("A11.1"))
 		require.Len(t, readCapture(t, s.log), 3)
 	})
 	t.Run("DowntimeIsNoClockJump", func(t *testing.T) {

@@ -22,7 +22,8 @@ const (
 // Invariant: it passes each frame to either acceptFrame or rejectFrame, or still holds it. It accepts a frame only with a
 // configuration that arrived within the frame's segment, or that the configurations before and after the segment imply.
 // A configuration between a break and the next data frame is not within that frame's segment: it is unconfirmed. It applies only
-// if no other one can be had within confirmationTimeout, and the frames on both sides of the break exclude a change.
+// if no other one can be had within confirmationTimeout, and the change bit shows no change across the break.
+// Unless that bit also excludes one, the next configuration checks the assumption, and reportAssumption receives a contradiction.
 type configMatcher struct {
 	// reorderWindow is 0 if the transport keeps the order.
 	reorderWindow time.Duration
@@ -30,15 +31,17 @@ type configMatcher struct {
 	confirmationTimeout time.Duration
 	// isRecording is set if the times of arrival are unknown.
 	isRecording bool
-	// trustsFirstConfig is Device.TrustFirstConfig.
-	trustsFirstConfig bool
-	acceptFrame       func(frame *dataFrame, config *configuration)
+	acceptFrame func(frame *dataFrame, config *configuration)
 	// rejectFrame also receives the configurations before and after frame, either of which can be nil.
 	rejectFrame func(frame *dataFrame, before, after *configuration)
+	// reportAssumption receives accepted frames that can have the configuration next instead.
+	reportAssumption func(contradicted *assumption, next *configuration)
 
 	// current is the last configuration that was evaluated. anchor, unless it is nil, is the newest frame that has it.
 	current *configuration
 	anchor  *dataFrame
+	// assumption is nil unless frames were accepted with current while it was unconfirmed.
+	assumption *assumption
 	// changeFrame has the time of the first frame after the last change.
 	changeFrame c37118.Frame
 	// held holds the frames after anchor in the order of their arrival.
@@ -102,9 +105,8 @@ func (m *configMatcher) hasEdgeAtBreak() (hasEdge, isKnown bool) {
 // excludesChangeAtBreak reports whether an unconfirmed configuration still applied to the next data frame. A change between
 // the two would have set the change bit for a minute before or after it, and so in only one of the frames around a shorter break.
 func (m *configMatcher) excludesChangeAtBreak() bool {
-	hasEdge, isKnown := m.hasEdgeAtBreak()
-	if m.trustsFirstConfig || hasEdge || !isKnown {
-		return m.trustsFirstConfig && !hasEdge
+	if hasEdge, isKnown := m.hasEdgeAtBreak(); hasEdge || !isKnown {
+		return false
 	}
 	before, after := m.getFramesAtBreak()
 	step := m.pending.config.estimateTime(after.Frame) - m.pending.config.estimateTime(before.Frame)
@@ -137,6 +139,7 @@ func (m *configMatcher) addFrame(frame dataFrame) {
 			frame.Body = append(m.anchor.Body[:0], frame.Body...)
 			*m.anchor = frame
 			m.acceptFrame(m.anchor, m.current)
+			m.assumption.addFrame(m.anchor, m.current)
 			return
 		case !continuesAnchor && isOvertaken(frame.Frame, m.changeFrame):
 			late := frame // The copy keeps frame off the heap.
@@ -165,6 +168,7 @@ func (m *configMatcher) addConfig(config *configuration, frame c37118.Frame, fol
 		m.evaluateObservation(false)
 	}
 	if config == m.current && m.anchor != nil && len(m.held) == 0 && !followsBreak && !m.isRecording {
+		m.assumption = nil
 		return
 	}
 	m.pending = &observation{
@@ -197,7 +201,10 @@ func (m *configMatcher) checkTimeout(now time.Time) {
 // isLast states that the device sent no more frames.
 func (m *configMatcher) evaluateObservation(isLast bool) {
 	if m.isUnconfirmed() && !m.excludesChangeAtBreak() {
-		m.deferUnconfirmedFrames()
+		// Restored frames need no assumption, because this process stores nothing before it has another configuration frame.
+		if hasEdge, _ := m.hasEdgeAtBreak(); hasEdge || m.held[m.pending.index].isRestored {
+			m.deferUnconfirmedFrames()
+		}
 	}
 	if m.pending != nil {
 		m.evaluateFrames(len(m.held), isLast)
@@ -208,6 +215,10 @@ func (m *configMatcher) evaluateObservation(isLast bool) {
 func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
 	e := &evaluation{observation: m.pending, previous: m.current, anchor: m.anchor, frames: m.held[:frameCount], reorderWindow: m.reorderWindow}
 	configs, decidedCount := e.assignConfigs(isLast)
+	var assumed *assumption
+	if frameCount > e.index && m.isUnconfirmed() && !m.excludesChangeAtBreak() {
+		assumed = &assumption{config: e.config}
+	}
 	var remaining []dataFrame
 	for index := range m.held {
 		frame := &m.held[index]
@@ -215,13 +226,20 @@ func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
 			remaining = append(remaining, *frame)
 			continue
 		}
-		if m.heldBytes -= len(frame.Body) + frameOverheadBytes; configs[index] != nil {
-			m.acceptFrame(frame, configs[index])
-		} else {
+		if m.heldBytes -= len(frame.Body) + frameOverheadBytes; configs[index] == nil {
 			m.rejectFrame(frame, m.current, e.config)
+			continue
+		}
+		if m.acceptFrame(frame, configs[index]); index < e.index || assumed == nil {
+			m.assumption.addFrame(frame, configs[index])
+		} else {
+			assumed.addFrame(frame, configs[index])
 		}
 	}
-	m.anchor = nil
+	if m.assumption.isContradictedBy(e, m.held) {
+		m.reportAssumption(m.assumption, e.config)
+	}
+	m.anchor, m.assumption = nil, assumed
 	if last := e.segments[decidedCount-1]; last.config == e.config {
 		anchor := *last.newest
 		anchor.Body = bytes.Clone(anchor.Body) // addFrame overwrites it.

@@ -50,7 +50,7 @@ func TestFramesAreDecodedOnlyWithAKnownConfiguration(t *testing.T) {
 		{"no configuration after an edge", "A011111111", "A--------", "A--------"},
 		{"no configuration after a gap", "A0_0", "A-", "AA"},
 	} {
-		r := newReceiver(Device{Name: "site", IDCode: testframes.IDCode, Listen: ":0", TrustFirstConfig: true}, slog.New(slog.DiscardHandler))
+		r := newReceiver(Device{Name: "site", IDCode: testframes.IDCode, Listen: ":0"}, slog.New(slog.DiscardHandler))
 		var capture []byte
 		var runStarts []int
 		collected, index := map[int64]float64{}, 1
@@ -91,9 +91,9 @@ func TestFramesAreDecodedOnlyWithAKnownConfiguration(t *testing.T) {
 
 func TestExpiredFramesAreCountedAndKeptForAnImport(t *testing.T) {
 	r, config, start := newTestReceiver("tcp"), testframes.BuildConfig(1, "VA"), time.Now()
+	r.matcher.confirmationTimeout = 0
 	r.receiveBytes(new(c37118.Splitter), slices.Concat(testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config),
 		testframes.EncodeData(testframes.IDCode, testframes.BuildConfig(1, "VA", "VB"), 0, 0, 3), testframes.EncodeData(testframes.IDCode, config, 0, 3, 8)), start)
-	r.startSession(start)
 	r.ExpireHeldFrames(start.Add(maxHoldDuration))
 	require.Empty(t, r.TakeOutput(start.Add(maxHoldDuration), false).Undecoded)
 	r.ExpireHeldFrames(start.Add(maxHoldDuration + 1))

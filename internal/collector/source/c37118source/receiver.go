@@ -1,7 +1,7 @@
 // Package c37118source receives IEEE C37.118 data streams, from devices and from captures.
 //
 // Invariant: a data frame is decoded only with a configuration that is known to apply to it. Until then it waits,
-// and if that stays unknown, it is returned undecoded.
+// and if that stays unknown, it is returned undecoded. The one exception is an assumption, whose contradiction is reported.
 package c37118source
 
 import (
@@ -76,10 +76,8 @@ type Receiver struct {
 	interruptedCount int
 	// requestCount counts the requests since the last configuration, over all sessions.
 	requestCount int
-	// isDeferralReported is matcher.hasDeferredFrames at the last TakeOutput.
-	isDeferralReported bool
-	timeline           timeline
-	runs               source.RunAssigner
+	timeline     timeline
+	runs         source.RunAssigner
 	// The next Output has batches, undecoded, and the changes of heldLog.
 	batches   source.BatchList
 	undecoded []source.UndecodedFrames
@@ -92,7 +90,7 @@ func newReceiver(device Device, logger *slog.Logger) *Receiver {
 		device: device, logger: logger, counters: counters, hasCommand: task.NewSignal(), needsConfig: true, hasBreak: true,
 		timeline: timeline{counters: counters},
 	}
-	r.matcher = configMatcher{acceptFrame: r.acceptFrame, rejectFrame: r.rejectFrame, trustsFirstConfig: device.TrustFirstConfig}
+	r.matcher = configMatcher{acceptFrame: r.acceptFrame, rejectFrame: r.rejectFrame, reportAssumption: r.reportAssumption}
 	if network, _ := device.splitAddress(); network == "udp" || device.Listen != "" {
 		r.matcher.reorderWindow = udpReorderWindow
 	}
@@ -148,8 +146,6 @@ func (r *Receiver) selectCommands(now time.Time) []c37118.Command {
 	var command c37118.Command
 	needsConfig := r.needsConfig || r.matcher.needsConfig()
 	switch {
-	case r.needsReconnection():
-		return nil // The third request would stop the device.
 	case needsConfig, r.isStarted && r.matcher.needsConfirmation() && r.interruptedCount < maxInterruptedCount:
 		_, command = r.device.selectConfigFrame()
 	case !r.isStreaming, r.isSilentSinceConfig(now):
@@ -195,18 +191,9 @@ func (r *Receiver) checkSilence(now time.Time, timeout time.Duration) error {
 	return fmt.Errorf("no data frame within %v", timeout.Round(time.Second))
 }
 
-// needsReconnection reports whether a TCP device has not confirmed the configuration of this session.
-func (r *Receiver) needsReconnection() bool {
-	if r.needsConfig || !r.matcher.needsConfig() || !r.matcher.hasDeferredFrames {
-		return false
-	}
-	network, _ := r.device.splitAddress()
-	return network == "tcp"
-}
-
 // checkHeldFrames returns an error if a TCP device has sent a configuration in this session, but none during maxHoldDuration
 // in which frames waited for one. Some devices send it only to a new connection. The frames after an unconfirmed
-// configuration wait only for the confirmation timeout, because a change would leave them undecoded.
+// configuration wait only until a request with a stop command is unanswered, because a change would leave them undecoded.
 func (r *Receiver) checkHeldFrames(now time.Time) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -214,8 +201,8 @@ func (r *Receiver) checkHeldFrames(now time.Time) error {
 	if network != "tcp" || r.needsConfig || !r.matcher.needsConfig() {
 		return nil
 	}
-	if r.needsReconnection() {
-		return errors.New("the configuration needs a confirmation, and the device answers no second request on this connection")
+	if r.matcher.hasDeferredFrames && r.requestCount > firstStopRequest {
+		return errors.New("the change bit requires a second configuration frame, and the device answers no request on this connection")
 	}
 	if min(now.Sub(r.matcher.held[0].arrival), now.Sub(r.lastConfigAt)) > maxHoldDuration {
 		return fmt.Errorf("data frames have waited for a configuration frame for %v", maxHoldDuration)
@@ -332,6 +319,19 @@ func (r *Receiver) rejectFrame(frame *dataFrame, before, after *configuration) {
 	r.keepUndecoded(frame, before, after)
 }
 
+func (r *Receiver) reportAssumption(contradicted *assumption, next *configuration) {
+	detail := "no copy of them remains"
+	if contradicted.frames != nil {
+		detail = "an .undecoded file has a copy of them"
+		r.undecoded = append(r.undecoded, source.UndecodedFrames{
+			Before: r.encodeConfig(contradicted.config), After: r.encodeConfig(next), Frames: contradicted.frames, FrameCount: contradicted.frameCount,
+		})
+	}
+	// The margin covers the rounding of estimateTime.
+	r.counters.RecordProblem(source.SuspectFrames, contradicted.frameCount, fmt.Sprintf("the frames with start=%s end=%s; %s",
+		formatTime(int64(contradicted.minTime)), formatTime(int64(contradicted.maxTime+2*time.Nanosecond)), detail))
+}
+
 func (r *Receiver) keepUndecoded(frame *dataFrame, before, after *configuration) {
 	next := source.UndecodedFrames{Before: r.encodeConfig(before), After: r.encodeConfig(after)}
 	if last := len(r.undecoded) - 1; last < 0 || !bytes.Equal(r.undecoded[last].Before, next.Before) || !bytes.Equal(r.undecoded[last].After, next.After) {
@@ -373,6 +373,20 @@ func (r *Receiver) GetHeldUsage(now time.Time) (heldBytes int, heldSince time.Ti
 	return r.matcher.heldBytes, r.matcher.held[0].arrival
 }
 
+// GetCopyBytes returns the memory of the copy of the frames that were decoded with an unconfirmed configuration.
+func (r *Receiver) GetCopyBytes() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.matcher.assumption.getCopyBytes()
+}
+
+// DropCopy frees the memory of GetCopyBytes.
+func (r *Receiver) DropCopy() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.matcher.assumption.dropCopy()
+}
+
 // ExpireHeldFrames rejects the frames that have waited for over maxHoldDuration, unless a configuration has just arrived.
 func (r *Receiver) ExpireHeldFrames(now time.Time) {
 	r.mutex.Lock()
@@ -389,7 +403,6 @@ func (r *Receiver) TakeOutput(now time.Time, isFinal bool) source.Output {
 	if r.matcher.checkTimeout(now); isFinal {
 		r.matcher.evaluateObservation(false)
 	}
-	r.reportDeferral()
 	r.timeline.countGaps(now, isFinal)
 	output := source.Output{Batches: r.batches.Batches, Undecoded: r.undecoded}
 	if len(output.Batches) > 0 {
@@ -403,13 +416,4 @@ func (r *Receiver) TakeOutput(now time.Time, isFinal bool) source.Output {
 		output.HeldLog, output.ReplacesHeldLog = r.takeHeldLog()
 	}
 	return output
-}
-
-func (r *Receiver) reportDeferral() {
-	isDeferred := r.matcher.hasDeferredFrames && r.matcher.needsConfig()
-	if isDeferred && !r.isDeferralReported && !r.hasBreak {
-		r.counters.RecordProblem(source.UnusedConfigs, 1,
-			"data frames wait until a second configuration frame confirms the first; if the device never sends one, set trust_first_config = true")
-	}
-	r.isDeferralReported = isDeferred
 }

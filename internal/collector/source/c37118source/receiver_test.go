@@ -49,7 +49,7 @@ func addMagnitudes(t testing.TB, points map[int64]float64, batches []source.Batc
 
 func TestStreamingDeviceThatIgnoresRequestsIsStopped(t *testing.T) {
 	r, start := newTestReceiver("tcp"), time.Now()
-	r.matcher.trustsFirstConfig, r.matcher.confirmationTimeout = true, 0
+	r.matcher.confirmationTimeout = 0
 	r.receiveBytes(new(c37118.Splitter), testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, testframes.BuildConfig(1, "VA")), start)
 	require.Equal(t, []c37118.Command{c37118.CommandStart}, r.selectCommands(start))
 	r.receiveBytes(new(c37118.Splitter), testframes.EncodeData(testframes.IDCode, testframes.BuildConfig(1, "VA", "VB"), 0, 0, 3), start)
@@ -112,7 +112,7 @@ func TestBatchAfterABurstHasASmallCapacity(t *testing.T) {
 func BenchmarkReceiver(b *testing.B) {
 	const framesPerBatch = 6
 	r, config := newTestReceiver("tcp"), testframes.BuildConfig(1, "VA", "VB", "VC", "IA", "IB", "IC", "V1", "I1")
-	r.matcher.trustsFirstConfig, r.matcher.confirmationTimeout = true, 0
+	r.matcher.confirmationTimeout = 0
 	var splitter c37118.Splitter
 	r.receiveBytes(&splitter, testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), time.Time{})
 	decoder, err := NewDecoder(r.getSchema(r.lastConfig))
