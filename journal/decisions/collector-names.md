@@ -37,3 +37,5 @@ A stream of a release before 0.4.0 has no tag `definition`. It has the tag `scal
 2. The device declared 600, and has changed to 2. The channel must leave that stream.
 
 The cluster, the directory and the frame are equal in both. The collector separates the channel and warns, because that can be undone, and mixed values cannot.
+
+A review agreed. The store keeps no history of tags, so no query separates the two. The case is an assumption in `docs/guarantees.md`, and its test checks the documented remedy.
