@@ -30,7 +30,7 @@ type VerifyOptions struct {
 	// Ranges, if not empty, lists the only ranges to check. The object store is then not listed.
 	Ranges []uint32
 	// DropDamage removes the damaged data that the result reports for the live ranges. It first saves the
-	// intact points below a damaged catalog or tree node, and passes their location to OnSalvage.
+	// intact points of the damaged streams and intervals, and passes their location to OnSalvage.
 	DropDamage bool
 	// OnRange, if not nil, is called after the check of each range and before its repair, never concurrently.
 	OnRange func(*Verification)
@@ -38,7 +38,7 @@ type VerifyOptions struct {
 	OnSalvage func(Salvage)
 }
 
-// Salvage locates the points that a repair has removed from a range although they were intact.
+// Salvage locates the points that a repair has saved because it could remove them from a range.
 type Salvage struct {
 	Range uint32
 	// Prefix starts the names of Parquet files in the object store.

@@ -23,11 +23,28 @@ extent or by a block with later times. A property test splits 300 random extents
 within one journal. Values on which two journals disagree now go to separate directories.
 
 **What remains.** A saved leaf has no checksum, and may have been deleted. The leaves of an object whose index is damaged too are not saved, but that object is never collected.
-Deleted points below a damaged node of the undo log, and the intact blobs of a damaged deferred list, which name no stream, are not saved (L22).
+Deleted points below a damaged node of the undo log, and the intact blobs of a damaged deferred list, which name no stream, were not saved at first (L22); see the next section.
 
 **What a review found.** Removing all objects of one flush loses the names together with the catalog. Every file then had the column `unnamed@UUID`. An import with a prefix failed at the second file,
 and one without named the original streams `unnamed`, which no later write corrects. The column is now `UUID@UUID`, for which the importer takes the stored name and tags, or refuses.
 Older metadata lists often survive beside the leaves, but their calibration can be outdated, so they are not read. After both kinds of loss, 1,040,400 points came back unchanged, also from objects of 0.4.0.
+
+## One rule for all damage
+
+**Problem.** The first design listed two kinds of damage. A repair also gave up the intact blobs of a damaged deferred list, the leaves below damaged undo parts, and points that were written and deleted
+within one flush, which only the deltas of an undo record have. Even a damaged leaf erases its interval from the undo log.
+
+| Option | Objection |
+| --- | --- |
+| A case for each kind of damage | The side effects on the undo log had already been missed once |
+| Save what the old root reaches and the new one does not | The old root cannot be walked below the damage, and the new one exists only after the repair |
+| Omit the leaves that stay in the live tree | An unflushed deletion can remove them before the repair commits, and its undo then omits them. Outdated leaves would also win over the omitted ones |
+| Store the stream in the extent of a blob of deltas | The garbage collector of 0.4.0 would search for it in that stream's tree, and delete it |
+| **Save all points of the reported streams and intervals** | The files also have points that remain, up to a copy of the range |
+
+A repair changes nothing outside the reported streams and intervals, so the last rule needs no knowledge of what each kind of damage gives up. Reported blobs are cut out of their extents, because a leaf with a flipped bit can
+decode to other values. Blobs of deltas have checksums of their own. Every flush rewrites the deferred list, and the outdated lists share objects with the blobs, so only the blobs of the last flush lack a stream.
+Those are saved under a generated ID. An undo record can copy an old deferred write in a late flush, so flush numbers do not order these blobs, and each one is a separate candidate.
 
 ## Undo after dropped deferred writes
 

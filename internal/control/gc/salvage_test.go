@@ -53,6 +53,6 @@ func TestSalvageOutlastsCollectionAndImports(t *testing.T) {
 	require.Eventually(t, func() bool { return len(listObjects(true)) == 0 }, waitTimeout, waitTimeout/600)
 	files, err := filepath.Glob(filepath.Join(c.objectDirectory, prefix, "*.parquet"))
 	c.requireNoError(err)
-	c.requireOutput(fmt.Sprintf("stored %d points", 4*runPoints), "import", files...)
+	c.requireOutput(fmt.Sprintf("stored %d points", 4*runPoints+1), "import", files...) // With the deferred point.
 	c.requireNoError(c.checkPoints(ctx, c.ids[:1], series.AllTime, makeRun(0, 4*runPoints+1)))
 }

@@ -1,13 +1,19 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
@@ -17,36 +23,45 @@ const indexBatchSize = 4096
 // flushObjectPattern matches the objects of flushes, with the journal and the number of the flush.
 var flushObjectPattern = regexp.MustCompile(`^([0-9a-f]{16})/([0-9]{1,19})-[0-9]+$`)
 
-// lostStream is a stream whose leaves a repair would give up.
+// lostStream is a stream of which a repair can give up points.
 type lostStream struct {
 	series.Stream
+	// directory is below the prefix of the repair.
+	directory string
 	intervals []series.Interval
-	extents   []leafExtent
+	extents   []storedExtent
 }
 
-// leafExtent locates consecutive leaves of one stream.
-type leafExtent struct {
+// storedExtent locates consecutive leaves of one stream, or one blob with the height treeformat.RootHeight.
+type storedExtent struct {
 	treeformat.Extent
 	object string
 	offset int64
-	// Only the flushes of one journal have a known order, because journal IDs are random.
-	journal     string
+	// Only the extents of one source have a known order, which is that of flushNumber. The source of
+	// leaves is their journal, because journal IDs are random. Each blob of deltas is a source of its own.
+	source      string
 	flushNumber uint64
 }
 
 // lostStreams holds the streams of one range.
 type lostStreams struct {
 	byID map[series.StreamID]*lostStream
-	// includesAll is set if the range has lost its catalog and the list of its streams.
+	// includesAll is set if a damaged blob belongs to the whole range.
 	includesAll bool
+	metadata    []series.Stream
+	// damagedBlobs is keyed by the object name.
+	damagedBlobs map[string][]treeformat.Pointer
+	// rangeBlobs has the extents that belong to no tree.
+	rangeBlobs []storedExtent
 }
 
-// listLostStreams returns the streams below the damaged catalogs and nodes of verified.
+// listLostStreams returns the streams and the intervals that verified reports. A repair changes no others.
 func listLostStreams(verified *tree.Verification) *lostStreams {
-	lost := &lostStreams{byID: map[series.StreamID]*lostStream{}}
+	lost := &lostStreams{byID: map[series.StreamID]*lostStream{}, metadata: verified.Metadata, damagedBlobs: map[string][]treeformat.Pointer{}}
 	for _, damage := range verified.Damages {
+		lost.damagedBlobs[damage.Blob.Object] = append(lost.damagedBlobs[damage.Blob.Object], damage.Blob)
 		switch id := damage.Stream.ID; {
-		case damage.Kind != treewalk.DamagedCatalog && (damage.Kind != treewalk.DamagedTree || damage.Height == 0):
+		case damage.Kind == treewalk.DamagedMetadata, damage.Kind == treewalk.DamagedRootBlobCopy, damage.Kind == treewalk.DamagedUndoCopy:
 		case id == series.StreamID{}:
 			lost.includesAll = true
 		case lost.byID[id] == nil:
@@ -54,11 +69,18 @@ func listLostStreams(verified *tree.Verification) *lostStreams {
 		default:
 			lost.byID[id].intervals = append(lost.byID[id].intervals, damage.Interval)
 		}
+		// A damaged catalog is reported for each named stream, but the undo log that it takes along can have deleted ones.
+		lost.includesAll = lost.includesAll || damage.Kind == treewalk.DamagedCatalog
+	}
+	for _, stream := range lost.byID {
+		if stream.intervals = intervalset.Merge(stream.intervals); lost.includesAll {
+			stream.intervals = []series.Interval{series.AllTime}
+		}
 	}
 	return lost
 }
 
-// findExtents reads the index of every object, because only the damaged blobs say where the leaves are.
+// findExtents reads the index of every object, because only the damaged blobs say where the points are.
 func (l *lostStreams) findExtents(ctx context.Context, storage Storage, rangeIndex uint32) error {
 	var names []string
 	readIndexes := func() error {
@@ -90,18 +112,55 @@ func (l *lostStreams) addExtents(index *tree.ObjectIndex, rangeIndex uint32) {
 	groups := flushObjectPattern.FindStringSubmatch(index.Name)
 	flushNumber, _ := strconv.ParseUint(groups[2], 10, 64) // The pattern admits only valid numbers.
 	for _, extent := range index.Extents {
+		stored := storedExtent{extent, index.Name, offset, groups[1], flushNumber}
 		offset += int64(extent.SizeBytes)
-		if extent.RangeIndex != rangeIndex || extent.Height != 0 {
-			continue
-		}
-		if l.includesAll && l.byID[extent.Stream] == nil {
-			l.byID[extent.Stream] = &lostStream{Stream: series.Stream{ID: extent.Stream}, intervals: []series.Interval{series.AllTime}}
-		}
-		overlaps := func(interval series.Interval) bool {
-			return interval.Start <= extent.Last && interval.End > extent.First
-		}
-		if stream := l.byID[extent.Stream]; stream != nil && slices.ContainsFunc(stream.intervals, overlaps) {
-			stream.extents = append(stream.extents, leafExtent{extent, index.Name, offset - int64(extent.SizeBytes), groups[1], flushNumber})
+		switch {
+		case extent.RangeIndex != rangeIndex:
+		case extent.Height == treeformat.RootHeight:
+			l.rangeBlobs = append(l.rangeBlobs, l.omitDamagedBlobs(stored)...)
+		case extent.Height == 0:
+			for _, part := range l.omitDamagedBlobs(stored) {
+				l.addExtent(part)
+			}
 		}
 	}
+}
+
+// omitDamagedBlobs returns the parts of extent between the reported blobs, which could decode to wrong values.
+func (l *lostStreams) omitDamagedBlobs(extent storedExtent) (parts []storedExtent) {
+	var damaged []series.Interval
+	for _, blob := range l.damagedBlobs[extent.object] {
+		damaged = append(damaged, series.Interval{Start: int64(blob.Offset), End: int64(blob.Offset) + int64(blob.Length)})
+	}
+	offsets := series.Interval{Start: extent.offset, End: extent.offset + int64(extent.SizeBytes)}
+	for _, intact := range intervalset.Clip(intervalset.Invert(intervalset.Merge(damaged)), offsets) {
+		extent.offset, extent.SizeBytes = intact.Start, int(intact.End-intact.Start)
+		parts = append(parts, extent)
+	}
+	return parts
+}
+
+// addExtent ignores an extent outside the lost streams and intervals.
+func (l *lostStreams) addExtent(extent storedExtent) {
+	if l.includesAll && l.byID[extent.Stream] == nil {
+		described := cmp.Or(treeread.FindMetadata(l.metadata, extent.Stream), &series.Stream{ID: extent.Stream})
+		l.byID[extent.Stream] = &lostStream{Stream: *described, intervals: []series.Interval{series.AllTime}}
+	}
+	overlaps := func(interval series.Interval) bool {
+		return interval.Start <= extent.Last && interval.End > extent.First
+	}
+	if stream := l.byID[extent.Stream]; stream != nil && slices.ContainsFunc(stream.intervals, overlaps) {
+		stream.extents = append(stream.extents, extent)
+	}
+}
+
+// readBytes returns nil if the object has been collected as garbage since it was listed.
+func (e *storedExtent) readBytes(ctx context.Context, objects objectstore.Store) ([]byte, error) {
+	data, err := objects.ReadAt(ctx, e.object, e.offset, e.SizeBytes)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of object %q: %w", e.SizeBytes, e.offset, e.object, err)
+	}
+	return data, nil
 }

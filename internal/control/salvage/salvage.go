@@ -1,7 +1,8 @@
-// Package salvage saves the intact leaves below damaged catalogs and tree nodes, before a repair gives them up.
+// Package salvage saves all intact points that the object store has for the damaged streams and intervals of a range,
+// before a repair gives any of them up. They are in leaves, in deferred blobs and in the deltas of undo records.
 //
-// Only the damaged blobs said which leaves are current, so a tree that was rebuilt from the others could have overwritten or
-// deleted points. The leaves are therefore stored as Parquet files, which an operator inspects and imports.
+// Only the damaged blobs said which points are current, so a tree that was rebuilt from the others could have overwritten or
+// deleted points. They are therefore stored as Parquet files, which an operator inspects and imports.
 // Nothing in the cluster reads or deletes those. See journal/decisions/repair-saves-leaves.md.
 package salvage
 
@@ -38,9 +39,9 @@ type Result struct {
 	PointCount uint64
 }
 
-// SaveLeaves stores the points of all leaves that can be below the damage of verified, which is that of one range.
+// SavePoints stores the points of all streams and intervals that verified reports, which is the damage of one range.
 // A repeated call for the same damage replaces the files.
-func SaveLeaves(ctx context.Context, storage Storage, rangeIndex uint32, verified *tree.Verification) (Result, error) {
+func SavePoints(ctx context.Context, storage Storage, rangeIndex uint32, verified *tree.Verification) (Result, error) {
 	lost := listLostStreams(verified)
 	if len(lost.byID) == 0 && !lost.includesAll {
 		return Result{}, nil
@@ -48,11 +49,15 @@ func SaveLeaves(ctx context.Context, storage Storage, rangeIndex uint32, verifie
 	if err := lost.findExtents(ctx, storage, rangeIndex); err != nil {
 		return Result{}, fmt.Errorf("find the leaves of range %d: %w", rangeIndex, err)
 	}
+	if err := lost.addDeltaBlobs(ctx, storage); err != nil {
+		return Result{}, fmt.Errorf("find the deferred and the deleted writes of range %d: %w", rangeIndex, err)
+	}
 	prefix := fmt.Sprintf("salvage/range-%d-%016x/", rangeIndex, verified.ComputeDigest())
 	ids := slices.SortedFunc(maps.Keys(lost.byID), func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) })
 	var pointCount atomic.Uint64
 	err := storage.Scheduler.ForEach(ctx, len(ids), maxConcurrentStreams, func(ctx context.Context, index int) error {
-		saver := &streamSaver{Storage: storage, prefix: prefix, stream: lost.byID[ids[index]], files: map[string]*series.Points{}}
+		stream := lost.byID[ids[index]]
+		saver := &streamSaver{Storage: storage, prefix: prefix + stream.directory, stream: stream, files: map[string]*series.Points{}}
 		err := saver.saveExtents(ctx)
 		pointCount.Add(saver.savedCount)
 		return err

@@ -25,7 +25,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // makePoints returns noise with NaNs, which become the exceptions that hide the end of a block.
@@ -77,7 +76,9 @@ type testRange struct {
 
 func (r *testRange) flush(stream series.Stream, write func(*memtable.Buffer)) {
 	var buffer memtable.Buffer
-	buffer.Describe(stream)
+	if stream.Name != "" {
+		buffer.Describe(stream)
+	}
 	write(&buffer)
 	r.flushCount += 3 // The numbers get a second digit.
 	roots, err := r.trees.Flush(r.Context(), fmt.Sprintf("%016x/%d", r.journal, r.flushCount), []tree.RangeUpdate{{
@@ -106,12 +107,12 @@ func (r *testRange) damageBlobs(blobs ...treeformat.Pointer) {
 	}
 }
 
-// saveLeaves returns the values that an import of each directory would store, by "DIRECTORY:STREAM" and time.
-func (r *testRange) saveLeaves() map[string]map[string]string {
+// savePoints returns the values that an import of each directory would store, by "DIRECTORY:STREAM" and time.
+func (r *testRange) savePoints() map[string]map[string]string {
 	verified := new(tree.Verification)
 	require.NoError(r, r.trees.VerifyRange(r.Context(), 7, r.root, verified))
 	require.NotEmpty(r, verified.Damages)
-	result, err := SaveLeaves(r.Context(), Storage{task.System, r.objects, r.trees.VisitObjectIndexes, table.EncodeParquet}, 7, verified)
+	result, err := SavePoints(r.Context(), Storage{task.System, r.objects, r.trees.VisitObjectIndexes, table.EncodeParquet}, 7, verified)
 	require.NoError(r, err)
 	streams, files := map[string]map[string]string{}, r.readObjects("salvage/")
 	for _, name := range slices.Sorted(maps.Keys(files)) {
@@ -132,7 +133,7 @@ func (r *testRange) saveLeaves() map[string]map[string]string {
 	return streams
 }
 
-func TestSaveLeaves(t *testing.T) {
+func TestSavePoints(t *testing.T) {
 	a, b := series.Named("a"), series.Named("b")
 	newRange := func(t *testing.T) (*testRange, treeformat.RangeRoot, treeformat.Entry) {
 		objects := memory.New()
@@ -155,17 +156,17 @@ func TestSaveLeaves(t *testing.T) {
 	t.Run("catalog", func(t *testing.T) {
 		r, root, _ := newRange(t)
 		r.damageBlobs(root.Catalog, root.CatalogCopy)
-		require.Equal(t, saved{".:a": pointsOfA, ".:b": pointsOfB}, r.saveLeaves())
+		require.Equal(t, saved{".:a": pointsOfA, ".:b": pointsOfB}, r.savePoints())
 	})
 	t.Run("root", func(t *testing.T) {
 		r, _, _ := newRange(t)
 		r.root[1] ^= 1
-		require.Equal(t, saved{fmt.Sprintf(".:%s@%[1]s", a.ID): pointsOfA, fmt.Sprintf(".:%s@%[1]s", b.ID): pointsOfB}, r.saveLeaves())
+		require.Equal(t, saved{fmt.Sprintf(".:%s@%[1]s", a.ID): pointsOfA, fmt.Sprintf(".:%s@%[1]s", b.ID): pointsOfB}, r.savePoints())
 	})
 	t.Run("object of a node", func(t *testing.T) {
 		r, _, top := newRange(t)
 		require.NoError(t, r.objects.Delete(t.Context(), []string{top.Object}))
-		require.Equal(t, saved{".:a": pointsOfA}, r.saveLeaves())
+		require.Equal(t, saved{".:a": pointsOfA}, r.savePoints())
 	})
 	t.Run("two journals and two runs", func(t *testing.T) {
 		r, _, _ := newRange(t)
@@ -183,51 +184,88 @@ func TestSaveLeaves(t *testing.T) {
 		require.Equal(t, saved{
 			".:a": agreed, "ambiguous-0000000000000000:a": {formatTime(0): "3"}, "ambiguous-0000000000000001:a": {formatTime(0): "8"},
 			".:b": {formatTime(0): "9", formatTime(1): "1"}, "run-" + series.RunID{2}.String() + ":b": {formatTime(1): "2"},
-		}, r.saveLeaves())
+		}, r.savePoints())
 	})
-	t.Run("leaf", func(t *testing.T) {
-		r, _, top := newRange(t)
-		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&top)
-		require.NoError(t, err)
+	damageFirstLeaf := func(r *testRange, top treeformat.Entry) {
+		leaves, err := r.trees.NewLoader(r.Context()).LoadChildren(&top)
+		require.NoError(r, err)
 		r.damageBlobs(leaves[0].Pointer)
-		require.Empty(t, r.saveLeaves())
-	})
-}
-
-func TestKnownIssueRepairOmitsIntactPoints(t *testing.T) {
-	stream := series.Named("a")
-	newRange := func(t *testing.T) (*testRange, treeformat.Entry) {
+	}
+	t.Run("leaf", func(t *testing.T) {
 		objects := memory.New()
 		r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
-		r.flush(stream, func(buffer *memtable.Buffer) { buffer.AppendPoint(0, 1) })
+		r.flush(a, func(buffer *memtable.Buffer) { buffer.AppendPoint(0, math.Pi) })
 		_, catalog, err := r.trees.LoadRoot(t.Context(), r.root)
 		require.NoError(t, err)
-		return r, catalog.Streams.GetTops(stream.ID)[0]
-	}
-	checkSavedPoints := func(r *testRange) error {
-		if len(r.saveLeaves()) == 0 {
-			return errors.New("the repair saved no point")
-		}
-		return nil
-	}
-	t.Run("deferred writes", func(t *testing.T) {
-		r, top := newRange(t)
-		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&top)
+		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&catalog.Streams.GetTops(a.ID)[0])
 		require.NoError(t, err)
-		r.damageBlobs(leaves[0].Pointer)
-		r.flush(stream, func(buffer *memtable.Buffer) { buffer.Append([]int64{-1, 0, 1}, []float64{2, 2, 2}) })
+		for index := range leaves[0].Length { // Some of these leaves still decode, to another value.
+			damagedByte := treeformat.Pointer{Object: leaves[0].Object, Offset: leaves[0].Offset + index}
+			r.damageBlobs(damagedByte)
+			require.Empty(t, r.savePoints())
+			r.damageBlobs(damagedByte)
+		}
+	})
+	t.Run("deferred list", func(t *testing.T) {
+		r, _, top := newRange(t)
+		damageFirstLeaf(r, top)
+		for time := range int64(2) {
+			r.flush(series.Stream{ID: a.ID}, func(buffer *memtable.Buffer) { buffer.Append([]int64{1 + time, 7 + time}, []float64{6, 6}) })
+		}
 		root, err := treeformat.ParseRoot(r.root)
 		require.NoError(t, err)
-		require.True(t, root.Deferred.IsStored())
+		blobs, err := r.trees.NewLoader(t.Context()).LoadDeferredList(&root)
+		require.NoError(t, err)
+		require.Len(t, blobs, 2)
 		r.damageBlobs(root.Deferred)
-		expectedfailure.RequireFailure(t, checkSavedPoints(r), "saved no point")
+		formatSource := func(blob treeformat.DeferredBlob) string {
+			return fmt.Sprintf("%s-%d", strings.ReplaceAll(blob.Object, "/", "-"), blob.Offset)
+		}
+		unknownID := series.Named(formatSource(blobs[1])).ID // Only the damaged list had its stream.
+		require.Equal(t, saved{
+			".:a": {formatTime(0): "2", formatTime(2): "5", formatTime(3): "5", formatTime(7): "6"}, ".:b": pointsOfB,
+			"ambiguous-0000000000000000:a":                    {formatTime(1): "5"},
+			"ambiguous-" + formatSource(blobs[0]) + ":a":      {formatTime(1): "6"},
+			fmt.Sprintf("unknown-stream:%s@%[1]s", unknownID): {formatTime(2): "6", formatTime(8): "6"},
+		}, r.savePoints())
 	})
-	t.Run("deleted points", func(t *testing.T) {
-		r, top := newRange(t)
-		r.flush(stream, func(buffer *memtable.Buffer) {
-			buffer.Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime})
+
+	// Each case damages another part of the undo log after two deletions, the first of which covers an unflushed point.
+	deleted := maps.Clone(pointsOfA)
+	deleted[formatTime(9)] = "7"
+	for name, test := range map[string]struct {
+		listBlobs func(root treeformat.RangeRoot, records []treeformat.UndoRecord) []treeformat.Pointer
+		expected  saved
+	}{
+		"deleted points": {func(_ treeformat.RangeRoot, records []treeformat.UndoRecord) []treeformat.Pointer {
+			return []treeformat.Pointer{records[0].Tops[0].Pointer}
+		}, saved{".:a": pointsOfA}},
+		"later undo record": {func(_ treeformat.RangeRoot, records []treeformat.UndoRecord) []treeformat.Pointer {
+			return []treeformat.Pointer{records[1].Deltas}
+		}, saved{".:a": deleted}},
+		"undo directory": {func(root treeformat.RangeRoot, _ []treeformat.UndoRecord) []treeformat.Pointer {
+			return []treeformat.Pointer{root.UndoLog.Directory, *treeformat.LocateSecondCopy(&root.UndoLog.Directory)}
+		}, saved{".:a": deleted, ".:b": pointsOfB}},
+		"catalog above an undo log": {func(root treeformat.RangeRoot, _ []treeformat.UndoRecord) []treeformat.Pointer {
+			return []treeformat.Pointer{root.Catalog, root.CatalogCopy}
+		}, saved{".:a": deleted, ".:b": pointsOfB}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _, _ := newRange(t)
+			for id := range series.DeletionID(2) {
+				r.flush(series.Stream{ID: a.ID}, func(buffer *memtable.Buffer) {
+					if id == 0 {
+						buffer.AppendPoint(9, 7)
+					}
+					buffer.Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1 + id, Time: 1}, Interval: series.Interval{End: 10}})
+				})
+			}
+			root, err := treeformat.ParseRoot(r.root)
+			require.NoError(t, err)
+			records, _, err := r.trees.NewLoader(t.Context()).LoadUndoRecords(&root)
+			require.NoError(t, err)
+			r.damageBlobs(test.listBlobs(root, records)...)
+			require.Equal(t, test.expected, r.savePoints())
 		})
-		r.damageBlobs(top.Pointer)
-		expectedfailure.RequireFailure(t, checkSavedPoints(r), "saved no point")
-	})
+	}
 }

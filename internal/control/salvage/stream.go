@@ -3,14 +3,13 @@ package salvage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/storage/multirun"
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -31,16 +30,16 @@ type streamSaver struct {
 	partIndex     int
 }
 
-// foundPoint is a preferred value in one leaf.
+// foundPoint is a preferred value in one extent.
 type foundPoint struct {
 	time   int64
 	value  float64
-	extent *leafExtent
+	extent *storedExtent
 }
 
 func (s *streamSaver) saveExtents(ctx context.Context) error {
 	extents := s.stream.extents
-	slices.SortFunc(extents, func(a, b leafExtent) int {
+	slices.SortFunc(extents, func(a, b storedExtent) int {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.object, b.object))
 	})
 	for index := range extents {
@@ -58,14 +57,20 @@ func (s *streamSaver) saveExtents(ctx context.Context) error {
 	return s.saveFiles(ctx)
 }
 
-func (s *streamSaver) readExtent(ctx context.Context, extent *leafExtent) error {
-	data, err := s.Objects.ReadAt(ctx, extent.object, extent.offset, extent.SizeBytes)
-	if errors.Is(err, objectstore.ErrNotFound) { // It was garbage.
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("read the leaves of stream %s in object %q: %w", s.stream.ID, extent.object, err)
+func (s *streamSaver) readExtent(ctx context.Context, extent *storedExtent) error {
+	data, err := extent.readBytes(ctx, s.Objects)
+	if len(data) == 0 {
+		return err
 	}
-	for leaf := range decodeLeaves(data, extent.First, extent.Last) {
+	leaves := decodeLeaves(data, extent.First, extent.Last)
+	if extent.Height == treeformat.RootHeight {
+		points, err := decodeDeltas(data)
+		if err != nil {
+			return fmt.Errorf("decode the writes of stream %s in object %q: %w", s.stream.ID, extent.object, err)
+		}
+		leaves = slices.Values([]multirun.Points{points})
+	}
+	for leaf := range leaves {
 		for _, interval := range s.stream.intervals {
 			s.addVersions(leaf.Clip(interval), extent)
 		}
@@ -73,7 +78,7 @@ func (s *streamSaver) readExtent(ctx context.Context, extent *leafExtent) error 
 	return nil
 }
 
-func (s *streamSaver) addVersions(leaf multirun.Points, extent *leafExtent) {
+func (s *streamSaver) addVersions(leaf multirun.Points, extent *storedExtent) {
 	preferred := leaf.SelectPreferred(new(series.Points))
 	for index, time := range preferred.Times {
 		s.undecided = append(s.undecided, foundPoint{time, preferred.Values[index], extent})
@@ -85,14 +90,14 @@ func (s *streamSaver) addVersions(leaf multirun.Points, extent *leafExtent) {
 	}
 }
 
-// decidePoints moves the undecided points before end to the files. Of the values of one time, each journal contributes that of its
+// decidePoints moves the undecided points before end to the files. Of the values of one time, each source contributes that of its
 // last flush. If those differ, nothing shows which is current, so each gets a directory of its own.
 func (s *streamSaver) decidePoints(end int64) {
 	slices.SortFunc(s.undecided, func(a, b foundPoint) int {
 		if a.time != b.time {
 			return cmp.Compare(a.time, b.time)
 		}
-		return cmp.Or(cmp.Compare(a.extent.journal, b.extent.journal), cmp.Compare(b.extent.flushNumber, a.extent.flushNumber))
+		return cmp.Or(cmp.Compare(a.extent.source, b.extent.source), cmp.Compare(b.extent.flushNumber, a.extent.flushNumber))
 	})
 	rest := s.undecided
 	var candidates []foundPoint
@@ -100,7 +105,7 @@ func (s *streamSaver) decidePoints(end int64) {
 		candidates, rest = append(candidates[:0], rest[0]), rest[1:]
 		newest, isAmbiguous := candidates[0], false
 		for ; len(rest) > 0 && rest[0].time == newest.time; rest = rest[1:] {
-			if rest[0].extent.journal != newest.extent.journal {
+			if rest[0].extent.source != newest.extent.source {
 				isAmbiguous = isAmbiguous || math.Float64bits(rest[0].value) != math.Float64bits(newest.value)
 				newest, candidates = rest[0], append(candidates, rest[0])
 			}
@@ -110,7 +115,7 @@ func (s *streamSaver) decidePoints(end int64) {
 			continue
 		}
 		for _, candidate := range candidates {
-			s.addPoint("ambiguous-"+candidate.extent.journal+"/", candidate.time, candidate.value)
+			s.addPoint("ambiguous-"+candidate.extent.source+"/", candidate.time, candidate.value)
 		}
 	}
 	s.undecided = append(s.undecided[:0], rest...)
@@ -136,7 +141,7 @@ func (s *streamSaver) saveFiles(ctx context.Context) error {
 			err = s.Objects.Put(ctx, name, data)
 		}
 		if err != nil {
-			return fmt.Errorf("save the leaves of stream %s as %q: %w", s.stream.ID, name, err)
+			return fmt.Errorf("save the points of stream %s as %q: %w", s.stream.ID, name, err)
 		}
 	}
 	clear(s.files)

@@ -39,12 +39,12 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
 		return nil, err
 	}
-	saved, err := salvage.SaveLeaves(ctx, n.salvage, request.Range, verified)
+	saved, err := salvage.SavePoints(ctx, n.salvage, request.Range, verified)
 	if err != nil {
 		return nil, err
 	}
 	if saved.Prefix != "" {
-		slog.Warn("saved the leaves that a repair gives up", "range", request.Range, "prefix", saved.Prefix, "point_count", saved.PointCount)
+		slog.Warn("saved the points that a repair gives up", "range", request.Range, "prefix", saved.Prefix, "point_count", saved.PointCount)
 	}
 	if err := inc.repairRange(ctx, request.Range, verified); err != nil {
 		return nil, err

@@ -28,6 +28,8 @@ type Verification struct {
 	StreamCount, PointCount uint64
 	ReachableBytes          map[string]int64 // By object name.
 	Damages                 []Damage
+	// Metadata is that of the last verified range. It is nil if it is damaged.
+	Metadata []series.Stream
 }
 
 // VerifyRange reads everything that a root reaches, bypassing the cache.
@@ -58,6 +60,7 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if err := v.recordBlobDamage(DamagedMetadata, &root.Metadata, err); err != nil {
 		return err
 	}
+	result.Metadata = metadata
 	if err := v.verifyTrees(&root, metadata); err != nil {
 		return err
 	}
