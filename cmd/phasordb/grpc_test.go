@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -112,6 +114,14 @@ func TestStockGRPCClient(t *testing.T) {
 		targets := slices.Repeat([]*pb.QueryRequest_Target{whole}, pb.MaxQueryTargets)
 		query(t, &pb.QueryRequest{Targets: targets, Kind: raw})
 		query(t, &pb.QueryRequest{Targets: targets, Kind: &pb.QueryRequest_Windows_{Windows: &pb.QueryRequest_Windows{Width: 2}}})
+	})
+
+	t.Run("CallsNeedNoTicket", func(t *testing.T) {
+		var snapshot pb.Snapshot
+		require.NoError(t, connection.Invoke(ctx, pbconnect.SnapshotServiceCreateSnapshotProcedure, &pb.CreateSnapshotRequest{Name: "grpc"}, &snapshot))
+		require.Equal(t, "grpc", snapshot.Name)
+		request := &pb.SetUndoPeriodRequest{Period: int64(time.Hour)}
+		require.NoError(t, connection.Invoke(ctx, pbconnect.StorageServiceSetUndoPeriodProcedure, request, new(pb.SetUndoPeriodResponse)))
 	})
 
 	t.Run("RefusalsHaveTheirStatusCodes", func(t *testing.T) {

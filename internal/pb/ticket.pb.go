@@ -67,7 +67,8 @@ func (x *IssueTicketRequest) GetPrevious() *CallTicket {
 }
 
 // CallTicket has the config store revisions at which one attempt of a call may take effect.
-// A node refuses a call without its ticket.
+// A node gives a call without a ticket the one that it would issue when the call arrives. It refuses such
+// a call if the User-Agent starts with "connect-go/", as that of the Go clients before release 0.4.0 does.
 type CallTicket struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`

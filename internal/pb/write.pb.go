@@ -95,7 +95,8 @@ type WriteHello struct {
 	// continue, or `generation` to begin a new count. With zero, the node sends
 	// no `accepted_count`.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	// The client numbers its mutations. It is false only before release 0.4.0, and the node then sends a retryable refusal.
+	// Must be true. The client sets `Mutation.number` if it resends, and accepts responses that do not raise `durable_count`.
+	// The clients before release 0.4.0 leave it false, and get a retryable refusal.
 	NumbersMutations bool `protobuf:"varint,4,opt,name=numbers_mutations,json=numbersMutations,proto3" json:"numbers_mutations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

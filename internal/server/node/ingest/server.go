@@ -108,7 +108,7 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream, authorizer 
 
 // refuseOutdatedClient also logs the client, which shows the refusal only if it has a timeout.
 func (s *Server) refuseOutdatedClient(stream transport.Stream, authorizer Authorizer) {
-	stream.Send(&pb.WriteResponse{Refusal: pb.NewError(series.ErrOutdatedClient)})
+	stream.Send(&pb.WriteResponse{Refusal: pb.NewError(series.ErrOutdatedClient.WithPrefix("WriteHello.numbers_mutations is false"))})
 	defer stream.DiscardInput(refusalTimeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
