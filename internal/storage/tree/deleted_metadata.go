@@ -11,6 +11,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// maxDeletedTags is maxFormerTags for deletions. It has room for all tags and the name of a stream, besides its former ones.
+const maxDeletedTags = series.MaxTagCount + 1 + maxFormerTags
+
 // recordDeletedMetadata returns the DeletedMetadata of next, the history that follows stored.
 func (f *flush) recordDeletedMetadata(update *RangeUpdate, stored, next *treeformat.ChangeHistory) ([]treeformat.FormerTag, error) {
 	root, err := treeformat.ParseRoot(update.Root)
@@ -46,7 +49,7 @@ func (f *flush) recordDeletedMetadata(update *RangeUpdate, stored, next *treefor
 		}
 	}
 	slices.SortStableFunc(records, func(a, b treeformat.FormerTag) int { return cmp.Compare(a.Version, b.Version) })
-	return compactFormerTags(records), nil
+	return compactFormerTags(records, maxDeletedTags), nil
 }
 
 // listDeletedMetadata returns the tags and then the names of a stream that deltas delete, or the wildcard if they are unknown.

@@ -112,11 +112,11 @@ func (f *flush) recordFormerTags(update *RangeUpdate, stored []treeformat.Former
 	for _, tag := range added {
 		tags = append(tags, treeformat.FormerTag{StreamTag: tag, Version: update.version})
 	}
-	return compactFormerTags(tags), err
+	return compactFormerTags(tags, maxFormerTags), err
 }
 
-// compactFormerTags removes duplicates, and replaces the older tags of a stream that has too many by wildcards.
-func compactFormerTags(tags []treeformat.FormerTag) (selected []treeformat.FormerTag) {
+// compactFormerTags removes duplicates, and replaces the older tags of a stream that has more than maxCount by wildcards.
+func compactFormerTags(tags []treeformat.FormerTag, maxCount int) (selected []treeformat.FormerTag) {
 	type patternKind struct {
 		id         series.StreamID
 		widerCount int
@@ -124,7 +124,7 @@ func compactFormerTags(tags []treeformat.FormerTag) (selected []treeformat.Forme
 	isSelected, counts := map[treeformat.StreamTag]bool{}, map[patternKind]int{}
 	for _, former := range slices.Backward(tags) {
 		for patterns := former.ListPatterns(); !isSelected[patterns[0]]; patterns = patterns[1:] {
-			if kind := (patternKind{former.ID, len(patterns) - 1}); counts[kind] < maxFormerTags {
+			if kind := (patternKind{former.ID, len(patterns) - 1}); counts[kind] < maxCount {
 				isSelected[patterns[0]] = true
 				counts[kind]++
 				selected = append(selected, treeformat.FormerTag{StreamTag: patterns[0], Version: former.Version})
