@@ -39,7 +39,7 @@ func (c *finalizeCommand) Run(ctx context.Context) error {
 		previous := store.Snapshot().FormatVersion
 		if previous == cluster.NewestFormatVersion {
 			fmt.Printf("The cluster already has format version %d.\n", previous)
-			return nil
+			return store.HoldFinalization(ctx, false)
 		}
 		if err := c.waitForServers(ctx, store); err != nil {
 			return fmt.Errorf("the cluster keeps format version %d: %w", previous, err)

@@ -220,7 +220,11 @@ func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
 
 	u.restartInTurn(u.newBinary, first[2])
 	u.waitForVersions(cluster.NewestFormatVersion)
+	u.requireFinalizeOutput("the hold applies to the next upgrade", "--hold")
 	u.requireFinalizeOutput("already has format version")
+	finalized, err := u.config.ReadState(t.Context())
+	u.require(err)
+	require.False(t, finalized.Upgrade.IsHeld, "finalize did not end the hold")
 	u.waitUntil(recoveryTimeout, u.flushNodes)
 	for _, name := range u.cluster.ListNames() {
 		require.False(t, u.hasLogged(name, "the config store was replaced"), "%s took the finalization for a restore", name)
