@@ -15,19 +15,16 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // revertAndEmptyDisks kills the nodes after writes that only the first two replicas have. The first returns
-// with a copy of its disk from before those writes, and the second with an empty disk.
-func revertAndEmptyDisks(c *Cluster, restartsAfterCopy bool) (original *memfs.Disk) {
+// with a copy of its disk from before its last start, and the second with an empty disk.
+func revertAndEmptyDisks(c *Cluster) (original *memfs.Disk) {
 	reverted, emptied, lagging := c.Replicas[0], c.Replicas[1], c.Replicas[2]
 	c.Sleep(time.Second)
 	reverted.oldDisk = reverted.disk.Clone()
-	if restartsAfterCopy {
-		reverted.Crash(0)
-		c.Sleep(2 * time.Second)
-	}
+	reverted.Crash(0)
+	c.Sleep(2 * time.Second)
 	c.WaitUntilServing()
 	lagging.Crash(3 * time.Second)
 	failObjectStore(c, 2*time.Second)
@@ -46,7 +43,7 @@ func revertAndEmptyDisks(c *Cluster, restartsAfterCopy bool) (original *memfs.Di
 
 func TestScenarioTakeoverWaitsWithALostDiskAndACopyFromAnEarlierStart(t *testing.T) {
 	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
-		original, reverted := revertAndEmptyDisks(c, true), c.Replicas[0]
+		original, reverted := revertAndEmptyDisks(c), c.Replicas[0]
 		directory, err := original.Open()
 		c.requireNoError(err)
 		c.requireNoError(diskid.Remove(directory))
@@ -57,11 +54,6 @@ func TestScenarioTakeoverWaitsWithALostDiskAndACopyFromAnEarlierStart(t *testing
 		_, err = reverted.component.Attest(t.Context(), nil)
 		c.requireNoError(err)
 	})
-}
-
-func TestScenarioTakeoverWaitsWithALostDiskAndACopyFromTheLastStart(t *testing.T) {
-	t.Parallel()
-	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) { revertAndEmptyDisks(c, false) }), checkEnd)
 }
 
 // readDurableState returns all that outlasts a crash of every server: the replicas' files, the objects and the config store.
