@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,10 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
+
+// socketLagBatchCount is the number of batches for which frames can stay in the sockets after a pause of this process.
+// The time from which a kill loses frames lags by that many batches.
+const socketLagBatchCount = 4
 
 // Options configures a Collector. Every field is required.
 type Options struct {
@@ -200,9 +205,10 @@ func (c *Collector) limitHeldFrames() {
 }
 
 func (c *Collector) writeFiles(ctx context.Context, hasOutput task.Signal) {
-	for task.System.Wait(ctx, hasOutput) {
-		_, heldSince := c.measureHeldFrames()
-		c.log.LogError("cannot write to the spool: a kill would lose the frames in memory", c.spool.WriteFiles(heldSince))
+	recentTimes := slices.Repeat([]time.Time{time.Now()}, socketLagBatchCount)
+	for index := 0; task.System.Wait(ctx, hasOutput); index = (index + 1) % socketLagBatchCount {
+		_, recentTimes[index] = c.measureHeldFrames()
+		c.log.LogError("cannot write to the spool: a kill would lose the frames in memory", c.spool.WriteFiles(slices.MinFunc(recentTimes, time.Time.Compare)))
 	}
 }
 

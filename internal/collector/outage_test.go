@@ -240,6 +240,43 @@ func TestBlockedDeviceDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestBlockedDeviceWithAFullSpoolStopsNoOther(t *testing.T) {
+	const deviceCount = 10
+	for name, outageFrameCount := range map[string]int{"FilledByThatDevice": 0, "FilledByAnOutage": 3000} {
+		t.Run(name, func(t *testing.T) {
+			simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+				destination := newPausedDestination()
+				destination.setFaults("new/", "")
+				h := p.start(memfs.New(), destination, func(options *Options) {
+					options.Devices = append(options.Devices, newPipeDevice("new"))
+					for index := range deviceCount - 2 {
+						options.Devices = append(options.Devices, newPipeDevice(fmt.Sprint("other", index)))
+					}
+					options.MaxSpoolBytes, options.MaxMemoryBytes = 200<<10, 200<<10
+				})
+				p.sendFrames(0, outageFrameCount, 0)
+				destination.setPaused(false, nil)
+				p.sendFrames(outageFrameCount, outageFrameCount+500, 0)
+				if outageFrameCount > 0 {
+					require.Less(t, h.spool.GetUsage().SyncedBytes, int64(100<<10), "the acknowledged frames have left the spool")
+				}
+				droppedCount := h.counters["site"].Get(source.DroppedFrames)
+				p.sendFrames(outageFrameCount+500, 20_000, 0)
+				require.Equal(t, droppedCount, h.counters["site"].Get(source.DroppedFrames))
+				destination.requireFrames(t, testStream, outageFrameCount+500, 20_000, 1)
+
+				droppedCount = h.counters["new"].Get(source.DroppedFrames)
+				require.Positive(t, droppedCount)
+				destination.setFaults("", "")
+				time.Sleep(5 * time.Second)
+				p.sendFrames(20_000, 20_100, 0)
+				require.NoError(t, h.stop())
+				require.Equal(t, 20_100-int(droppedCount), len(destination.getPoints("new/PMU/VA.magnitude")))
+			})
+		})
+	}
+}
+
 // Each collector has only one repetition of the times, and both send their backlogs at once.
 func TestBacklogsOfDifferentRepetitionsBothSurvive(t *testing.T) {
 	simulateDevices(t, func(t *testing.T, p *pipeDevices) {

@@ -68,3 +68,20 @@ So this does not reproduce L16 reliably, and the case for its fix is the invaria
 The gains of the single changes were not measured. One run with 2,000 devices stored every point with 1.05 cores; the four CPUs then limited the simulated devices to 3.9 million points a second.
 
 The package had 5,682 lines without tests, and its successors have about 4,780. The estimate was 1,500 fewer: the spool is not shorter than the queue and its mirrors, and the lookup of names stayed.
+
+## Found by the review
+
+Each has a test that failed before its fix.
+
+| Defect | Fix |
+| --- | --- |
+| After an outage had filled the spool, one blocked device kept it full: no segment could be replaced, because the replacement needed space first | A replacement is exempt from the limit. One of a segment without a file replaces it at once |
+| Once a blocked device's own frames had filled the spool and the memory, the frames of all devices were dropped: 11,480 of 20,000 of a healthy one | With a full disk, blocked schemas get half of the memory |
+| Each repeated load of a 0.4.0 spool file opened a run. After 256 refused writes, the file's first frames counted as a stopped clock, and were skipped | That limit does not apply to such files |
+| With a full spool, `last_batch` could be later than the first lost frame. It was the time at which a record was appended, but its frames can have waited for a configuration, or for a paused process. A replacement that could not be written also advanced it | A record has the time of the preceding write of the files, or of the oldest frame that was held then |
+
+The last fix alone did not help after a pause of 3 s just before the spool filled: about 240 frames were lost over 1 s before `last_batch` in three of three runs, because the first batch after the pause
+preceded the reading of the socket. The time therefore also lags by four batches. Only a script on real processes checks that. It stays a time of the collector's clock, so frames that the network delayed have earlier timestamps.
+
+These held on real processes: two collectors of a UDP device with reordering and duplicates, through 19 kills, truncated and zero-filled open segments, takeovers and outages (7,200 of 7,200 frames, no conflict);
+two collectors that claimed 20 names with different definitions at once; streams that were deleted while their names were cached; and device names with `::` and `@`.

@@ -17,17 +17,18 @@ import (
 var ErrFull = errors.New("the spool has reached its limit")
 
 // WriteFiles makes everything that was added before the call survive a kill. It syncs nothing, so it is fast.
-// heldSince is the arrival of the oldest frame that waits for its configuration, or else the current time.
+// heldSince precedes the arrival of each frame that is not yet added, such as one that waits for its configuration.
 func (s *Spool) WriteFiles(heldSince time.Time) error {
 	s.mutex.Lock()
 	segments, updates := slices.Clone(s.inMemory), s.held.takeUpdates()
+	s.heldSince = heldSince
 	s.mutex.Unlock()
 	var err error
 	lostSince := heldSince
 	for _, segment := range segments {
-		var addedAt time.Time
-		if addedAt, err = s.writeRecords(segment); err != nil {
-			lostSince = slices.MinFunc([]time.Time{lostSince, addedAt}, time.Time.Compare)
+		receivedSince, writeError := s.writeRecords(segment)
+		if err = cmp.Or(err, writeError); writeError != nil && !receivedSince.IsZero() {
+			lostSince = slices.MinFunc([]time.Time{lostSince, receivedSince}, time.Time.Compare)
 			break
 		}
 	}
@@ -41,15 +42,16 @@ func (s *Spool) WriteFiles(heldSince time.Time) error {
 	return cmp.Or(err, s.marker.write(s.options.Directory, lostSince))
 }
 
-// writeRecords appends the unwritten records of segment to its file. With an error, it returns the time of the first of those.
-func (s *Spool) writeRecords(segment *Segment) (addedAt time.Time, err error) {
+// writeRecords appends the unwritten records of segment to its file. With an error, it returns the receivedSince of the first.
+func (s *Spool) writeRecords(segment *Segment) (receivedSince time.Time, err error) {
 	s.mutex.Lock()
 	if segment.writtenCount >= len(segment.records) {
 		s.mutex.Unlock()
-		return addedAt, nil
+		return receivedSince, nil
 	}
 	records, offset, fileBytes, freeBytes := segment.records[segment.writtenCount:], segment.writtenBytes, segment.fileBytes, s.countFreeBytes()
 	segment.isBusy = true
+	freesSpace := segment.replaced != nil // Without this exemption from the limit, a full spool could never shrink.
 	s.mutex.Unlock()
 
 	if offset == 0 {
@@ -61,7 +63,7 @@ func (s *Spool) writeRecords(segment *Segment) (addedAt time.Time, err error) {
 		s.buffer = appendRecord(s.buffer, segment.keyIndexes, next.batches)
 	}
 	end := offset + int64(len(s.buffer))
-	if err = ErrFull; end-fileBytes <= freeBytes {
+	if err = ErrFull; end-fileBytes <= freeBytes || freesSpace {
 		// The encoding is deterministic, so the next attempt overwrites a partial write with the same bytes.
 		err, fileBytes = writeAt(s.options.Directory, segment.fileName, s.buffer, offset), max(fileBytes, end)
 	}
@@ -75,7 +77,7 @@ func (s *Spool) writeRecords(segment *Segment) (addedAt time.Time, err error) {
 	if segment.fileBytes, segment.isBusy, s.hasDiskFailed = fileBytes, false, err != nil; err == nil {
 		segment.writtenCount, segment.writtenBytes = segment.writtenCount+len(records), end
 	}
-	return records[0].addedAt, err
+	return records[0].receivedSince, err
 }
 
 // SyncFiles removes the files of released segments, and moves the closed segments that have reached SyncDelay

@@ -81,16 +81,14 @@ func readFrames(decoder *wire.Decoder, key batchKey) source.Batch {
 	return batch
 }
 
-var errStoppedClock = errors.New("frames of a stopped clock exceed the limit of runs")
-
 // legacyDecoder reads the files of releases up to 0.4.0. Those have no runs, so it assigns some: an ordinary write
 // could replace the frames of another collector.
 type legacyDecoder struct {
 	assigners map[source.Schema]*source.RunAssigner
 }
 
-// decodeFile returns one record or none. With errStoppedClock, it omits some frames.
-func (d *legacyDecoder) decodeFile(content []byte, now time.Time) (records [][]source.Batch, err error) {
+// decodeFile returns one record or none.
+func (d *legacyDecoder) decodeFile(content []byte, now time.Time) ([][]source.Batch, error) {
 	decoder := wire.NewCheckedDecoder(content, legacyVersion)
 	batches := make([]source.Batch, decoder.ReadCount(3))
 	for index := range batches {
@@ -106,14 +104,15 @@ func (d *legacyDecoder) decodeFile(content []byte, now time.Time) (records [][]s
 		}
 		assigner := d.assigners[batch.Schema]
 		for frameTime, frame := range batch.AllFrames() {
-			if run, isAssigned := assigner.AssignRun(frameTime, now); isAssigned {
-				assigned.AddFrame(batch.Schema, run, frameTime, frame)
-			} else {
-				err = errStoppedClock
+			run, isAssigned := assigner.AssignRun(frameTime, now)
+			if !isAssigned { // Each repeated load of a file opens a run. Those releases limited the repetitions of a time themselves.
+				*assigner = source.RunAssigner{}
+				run, _ = assigner.AssignRun(frameTime, now)
 			}
+			assigned.AddFrame(batch.Schema, run, frameTime, frame)
 		}
 	}
-	return [][]source.Batch{assigned.Batches}, err
+	return [][]source.Batch{assigned.Batches}, nil
 }
 
 // joinRecords returns the batches of records, joined by key up to source.MaxBatchBytes. It modifies none of them.

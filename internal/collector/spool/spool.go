@@ -8,6 +8,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,6 +70,8 @@ type Segment struct {
 	isClosed, isReleased, isCorrupt bool
 	// replaced, unless nil, is released when this segment is synced or released.
 	replaced *Segment
+	// blockedSchemas has the schema of each batch of a result of Shrink.
+	blockedSchemas []source.Schema
 	// isBusy is set while WriteFiles or SyncFiles uses the file.
 	isBusy bool
 
@@ -78,7 +81,8 @@ type Segment struct {
 
 type record struct {
 	batches []source.Batch
-	addedAt time.Time
+	// receivedSince precedes the arrival of the frames. It is zero if a replaced segment still has them.
+	receivedSince time.Time
 }
 
 // Spool is safe for concurrent use, but each method has at most one caller at a time.
@@ -100,6 +104,10 @@ type Spool struct {
 	released []*Segment
 	unsynced []string
 	held     heldFiles
+	// blockedCounts counts the blockedSchemas of the unreleased segments.
+	blockedCounts map[source.Schema]int
+	// heldSince is the argument of the last WriteFiles. No frame that is appended later arrived before it.
+	heldSince time.Time
 	// fileBytes is the size of all files of segments.
 	fileBytes int64
 	// hasDiskFailed is set if the last write or sync of a segment failed.
@@ -127,7 +135,8 @@ func parseFileName(name string) (number uint64, suffix string) {
 func Open(options Options) (*Spool, error) {
 	s := &Spool{
 		options: options, HasUnsent: task.NewSignal(), legacy: legacyDecoder{map[source.Schema]*source.RunAssigner{}},
-		held: heldFiles{updates: map[string]heldUpdate{}, sizes: map[string]int64{}}, archive: archive{lastFiles: map[string]archiveFile{}},
+		blockedCounts: map[source.Schema]int{},
+		held:          heldFiles{updates: map[string]heldUpdate{}, sizes: map[string]int64{}}, archive: archive{lastFiles: map[string]archiveFile{}},
 	}
 	names, err := options.Directory.List()
 	if err != nil {
@@ -174,10 +183,20 @@ func (s *Spool) countFreeBytes() int64 {
 }
 
 // Append adds batches, which must not change later. It returns those that
-// exceed the memory limit while the disk is full, has failed or is too slow.
+// exceed the memory limit while the disk is full, has failed or is too slow. The schemas that Shrink has
+// retained get only half of that limit, because their batches would fill the memory that the others pass through.
 func (s *Spool) Append(batches []source.Batch, now time.Time) (refused []source.Batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.hasDiskFailed && s.usage.MemoryBytes >= s.options.MaxMemoryBytes/2 {
+		batches = slices.DeleteFunc(slices.Clone(batches), func(batch source.Batch) bool {
+			isBlocked := s.blockedCounts[batch.Schema] > 0
+			if isBlocked {
+				refused = append(refused, batch)
+			}
+			return isBlocked
+		})
+	}
 	for len(batches) > 0 {
 		var count int
 		var size int64
@@ -187,7 +206,7 @@ func (s *Spool) Append(batches []source.Batch, now time.Time) (refused []source.
 		if s.admitRecord(size, now) {
 			segment := s.selectOpenSegment(now)
 			// Without the copy, one record would keep the frames of all in memory.
-			segment.records = append(segment.records, record{slices.Clone(batches[:count]), now})
+			segment.records = append(segment.records, record{slices.Clone(batches[:count]), cmp.Or(s.heldSince, now)})
 			segment.memoryBytes, s.usage.MemoryBytes = segment.memoryBytes+size, s.usage.MemoryBytes+size
 			s.HasUnsent.Notify()
 		} else {
@@ -321,15 +340,24 @@ func (s *Spool) Release(segment *Segment) {
 // Shrink returns a closed segment that replaces segment. It has only the batches remaining, because the others are acknowledged.
 func (s *Spool) Shrink(segment *Segment, remaining []source.Batch) *Segment {
 	// Without a creation time, it is synced at once.
-	added := &Segment{records: []record{{slices.Clone(remaining), time.Now()}}, isClosed: true, replaced: segment}
+	added := &Segment{records: []record{{batches: slices.Clone(remaining)}}, isClosed: true}
 	for index, batch := range remaining {
 		added.records[0].batches[index].Frames = slices.Clone(batch.Frames) // It can alias a whole file.
 		added.memoryBytes += int64(len(batch.Frames) + batchOverheadBytes)
+		added.blockedSchemas = append(added.blockedSchemas, batch.Schema)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added.fileName = formatFileName(s.takeNumber(), openSuffix)
-	s.inMemory, s.usage.MemoryBytes = slices.Insert(s.inMemory, 0, added), s.usage.MemoryBytes+added.memoryBytes
+	for _, schema := range added.blockedSchemas {
+		s.blockedCounts[schema]++
+	}
+	added.fileName, s.usage.MemoryBytes = formatFileName(s.takeNumber(), openSuffix), s.usage.MemoryBytes+added.memoryBytes
+	if segment.fileBytes > 0 || segment.isBusy || segment.replaced != nil {
+		added.replaced, s.inMemory = segment, slices.Insert(s.inMemory, 0, added)
+	} else { // No file has the frames, so the memory need not wait for the disk, which can be full.
+		added.records[0].receivedSince, s.inMemory = segment.records[0].receivedSince, slices.Insert(s.inMemory, slices.Index(s.inMemory, segment), added)
+		s.releaseSegment(segment)
+	}
 	return added
 }
 
@@ -342,6 +370,11 @@ func (s *Spool) releaseSegment(segment *Segment) {
 		s.evictSegment(segment)
 	} else {
 		s.usage.SyncedBytes -= segment.fileBytes
+	}
+	for _, schema := range segment.blockedSchemas {
+		if s.blockedCounts[schema]--; s.blockedCounts[schema] == 0 {
+			delete(s.blockedCounts, schema)
+		}
 	}
 	segment.isReleased, s.released = true, append(s.released, segment)
 }

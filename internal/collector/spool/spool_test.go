@@ -176,9 +176,19 @@ func TestMarkerStaysAtTheFirstUnwrittenFrame(t *testing.T) {
 		s.Append(buildBatches(0, frameCount), now)
 		require.Equal(t, second > 0, errors.Is(s.WriteFiles(now), ErrFull))
 	}
-	actual, isUnclean := openSpool(t, disk.Clone(), 1, 1).GetUncleanStop()
-	require.True(t, isUnclean)
-	require.Equal(t, string(textformat.AppendTime(nil, testStart.Add(time.Second).UnixNano())), actual)
+	requireMarker := func() {
+		t.Helper()
+		actual, isUnclean := openSpool(t, disk.Clone(), 1, 1).GetUncleanStop()
+		require.True(t, isUnclean)
+		require.Equal(t, string(textformat.AppendTime(nil, testStart.UnixNano())), actual, "the second record has the frames that were held or arrived since then")
+	}
+	requireMarker()
+
+	for _, segment := range s.TakeNewSegments()[:2] {
+		s.Shrink(segment, buildBatches(0, 100)[1:])
+		require.ErrorIs(t, s.WriteFiles(testStart.Add(time.Minute)), ErrFull)
+		requireMarker()
+	}
 }
 
 func TestCorruptFileIsReportedAndKept(t *testing.T) {
@@ -285,6 +295,22 @@ func TestFixturesDecode(t *testing.T) {
 				[]any{decoder.Device.Name, decoder.Device.Tags["owner"], times, values})
 		}
 	}
+}
+
+// The sender loads a file again after each refused write, which opens a run each time.
+func TestLegacyFileSurvivesRepeatedLoads(t *testing.T) {
+	content, err := os.ReadFile("testdata/version1.spool")
+	require.NoError(t, err)
+	disk := memfs.New()
+	require.NoError(t, vfs.Publish(openSpool(t, disk, 1, 1).options.Directory, formatFileName(0, legacySegmentSuffix), content))
+	s := openSpool(t, disk.Clone(), 1, 1)
+	segment := s.TakeNewSegments()[0]
+	for range 2 * source.MaxRunsPerSecond {
+		loaded, err := s.Load(segment, 0)
+		require.NoError(t, err)
+		require.Len(t, loaded.Batches, 1)
+	}
+	require.Zero(t, s.GetUsage().CorruptFileCount)
 }
 
 // FuzzRecord checks that a record with a correct checksum is rejected or has whole frames.
