@@ -8,8 +8,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// entryPattern matches the start of every line from which the decoder can take a field.
-var entryPattern = regexp.MustCompile(`^\s*[^\s#](\\ |[^ ])* +(\\ |[^ ])+=`)
+// entryPattern matches every line from which the decoder can take a point, or in which it can start a string. It omits common
+// lines of valid strings, such as `two words",severity=3i 1` and `level=info msg=started`, because a client discards a refused batch.
+var entryPattern = regexp.MustCompile(`^\s*[^\s#](\\ |[^ ])* +(\\[ ,=]|[^ ,=])+=("|.*="|([-+.\d][-+.\w]*|(?i:t|f|true|false))(,| *-?\d*\s*$))`)
 
 // checkStrings refuses a section in which a string continues on a line that could be an entry, because two stray quotes around valid
 // lines look the same. It overwrites the non-ASCII bytes of strings, which are never stored, and for which the decoder can drop a line.

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
@@ -34,12 +36,34 @@ func TestOpenStrings(t *testing.T) {
 	t.Run("Unambiguous", func(t *testing.T) {
 		for _, middle := range []string{
 			`# a="b`, `e,a="b note="closed"`, `e note="a\"b\\" 1`, `e note="m f=9\nm f=9" 1`, "e note=\"a stack trace\nof three\nlines\" 1",
+			"e note=\"disk failed\nretrying now\",host=\"a\" 1",
+			"e note=\"started\nlevel=info msg=ready\nafter count=3 retries\n\" 1",
 		} {
 			times, err := parse(t, middle)
 			require.NoError(t, err, middle)
 			require.Equal(t, []int64{1, 2}, times, middle)
 		}
 	})
+}
+
+// TestEntryPattern requires that the decoder takes no point, and opens no string, in a random line that entryPattern does not match.
+func TestEntryPattern(t *testing.T) {
+	tokens := []string{" ", " ", ",", "=", `"`, `\`, "\t", "\r", "#", "f", "f=", ",g=", "1", "-1", "1i", "1e999", ".5", "true", "NaN", " 1"}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 50_000 {
+		line := []string{"m", "m ", "m f=", "m f=1"}[random.IntN(4)]
+		for range random.IntN(7) {
+			line += tokens[random.IntN(len(tokens))]
+		}
+		if line += "\n"; !entryPattern.MatchString(line) {
+			decoder := lineprotocol.NewDecoderWithBytes([]byte(line + "last f=1 1\n"))
+			parser := newLineParser(1, time.Now(), new(writeMeter))
+			parser.series = map[string]*lineSeries{}
+			require.True(t, decoder.Next())
+			require.Error(t, parser.parseLine(decoder), "%q", line)
+			require.True(t, decoder.Next(), "%q", line)
+		}
+	}
 }
 
 func TestFieldThatCannotBeStoredLeavesTheOthersOfItsLine(t *testing.T) {
