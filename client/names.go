@@ -15,11 +15,12 @@ const (
 	listingTimeout      = 10 * time.Second
 	maxVerifiedNames    = 100_000
 	keyedStreamsVersion = 8
+	creationTimeout     = 30 * time.Second
 )
 
 // ResolveName returns the stream that name identifies, without any I/O. That is series.Named(name), unless
-// a release up to 0.4.0 has stored a stream called name, which then keeps its ID. Until the cluster has format
-// version 5, every name with a placement key is taken for one of those.
+// a release up to 0.4.0 has stored a stream called name, which then keeps its ID. Unless SupportsPlacementKeys is true,
+// every name with a placement key is taken for one of those, and none with the suffix @UUID; ResolveNames is always exact.
 func (c *Client) ResolveName(name string) series.Stream {
 	stream := series.Named(name)
 	if series.IsPlainName(name) {
@@ -54,6 +55,11 @@ func (c *Client) ResolveNames(ctx context.Context, names []string) ([]series.Str
 		}
 	}
 	return streams, err
+}
+
+// MayHaveFormerOwnIDs reports whether a release up to 0.4.0 may have stored a stream with an ID of its own, which it found by NAME alone.
+func (c *Client) MayHaveFormerOwnIDs() bool {
+	return c.routes.getTable().formerNames.MayHave(formernames.OwnIDs)
 }
 
 // MayHaveOwnStatusStreams reports whether a release up to 0.4.0 may have stored a status stream with an ID of its own.
@@ -139,7 +145,8 @@ func hasPlainNames(streams []series.Stream) bool {
 
 // resolveWrittenStreams returns streams with the IDs that their names have in this cluster, and does not modify its argument.
 // It reads metadata only for a name of the form NAME@UUID, and for a placement key before format version 5.
-func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Stream) ([]series.Stream, error) {
+// Unless isDeletion is set, it creates each missing stream NAME@UUID.
+func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Stream, isDeletion bool) ([]series.Stream, error) {
 	if hasPlainNames(streams) {
 		return streams, nil
 	}
@@ -165,7 +172,11 @@ func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Str
 			}
 		}
 	}
-	if err := c.verifyNames(ctx, record.GetPhase(), unverified); err != nil {
+	missing, err := c.verifyNames(ctx, record.GetPhase(), unverified)
+	if err == nil && !isDeletion && len(missing) > 0 {
+		err = c.createVerifiedStreams(ctx, missing)
+	}
+	if err != nil {
 		return nil, err
 	}
 	for index, stream := range streams {
@@ -184,7 +195,8 @@ func shortenName(stream series.Stream) series.Stream {
 
 // verifyNames gives each of streams the ID of the stream with its former name, if that exists. It refuses a name such
 // as "b@UUID" if the stream with that UUID is called "a", because the points of two signals would replace each other.
-func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, streams []*series.Stream) error {
+// It returns those of the form NAME@UUID that do not exist.
+func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, streams []*series.Stream) (missing []*series.Stream, _ error) {
 	var ids []series.StreamID
 	for _, stream := range streams {
 		ids = append(ids, stream.ID)
@@ -196,9 +208,13 @@ func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, strea
 	}
 	stored, err := c.WithSnapshot(series.Snapshot{}).describeStored(ctx, ids)
 	if series.HasCode(err, series.CodeForbidden) {
+		index := slices.IndexFunc(streams, func(stream *series.Stream) bool { return stream.BaseName() != stream.Name })
+		if index >= 0 && phase >= formernames.Listed {
+			return nil, series.AsError(err).WithPrefix("check that the stream %q has no other name", streams[index].Name)
+		}
 		stored = make([]*series.Stream, len(ids))
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	baseNames := map[series.StreamID]string{}
 	for index, stream := range streams {
@@ -209,17 +225,36 @@ func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, strea
 		case derived != nil && derived.BaseName() == stream.BaseName():
 			c.verifiedNames.addStream(*stream)
 		case derived != nil:
-			return newSharedIDError(*stream, derived.BaseName())
+			return nil, newSharedIDError(*stream, derived.BaseName())
 		case phase != formernames.Listed:
-			return formernames.NewPendingError(stream.Name)
+			return nil, formernames.NewPendingError(stream.Name)
 		default:
 			if other, exists := baseNames[stream.ID]; exists && other != stream.BaseName() {
-				return newSharedIDError(*stream, other)
+				return nil, newSharedIDError(*stream, other)
 			}
-			baseNames[stream.ID] = stream.BaseName()
+			baseNames[stream.ID], missing = stream.BaseName(), append(missing, stream)
 		}
 	}
-	return nil
+	return missing, nil
+}
+
+// createVerifiedStreams creates streams without points, and then calls verifyNames. An owner keeps
+// the first name that it receives, so only one of two concurrent calls for "a@UUID" and "b@UUID" succeeds.
+func (c *Client) createVerifiedStreams(ctx context.Context, streams []*series.Stream) error {
+	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: creationTimeout})
+	defer writer.Close()
+	ack := writer.newAck() // The number of the request belongs to the caller's write.
+	for _, stream := range streams {
+		ack.write.AddDescription(writer.layouts.getLayout(shortenName(*stream)))
+	}
+	_, err := writer.submitWrite(ctx, ack)
+	if err == nil {
+		err = ack.Wait(ctx)
+	}
+	if err == nil {
+		_, err = c.verifyNames(ctx, formernames.Listed, streams)
+	}
+	return err
 }
 
 func newSharedIDError(stream series.Stream, otherName string) error {
@@ -236,7 +271,7 @@ func (c *Client) resolveRuns(ctx context.Context, runs []Run) ([]Run, error) {
 	for index, run := range runs {
 		streams[index] = run.Stream
 	}
-	streams, err := c.resolveWrittenStreams(ctx, streams)
+	streams, err := c.resolveWrittenStreams(ctx, streams, false)
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,7 @@ func (w *Writer) CreateStreams(ctx context.Context, streams ...series.Stream) (*
 			return nil, err
 		}
 	}
-	streams, err := w.client.resolveWrittenStreams(ctx, streams)
+	streams, err := w.client.resolveWrittenStreams(ctx, streams, false)
 	if err != nil {
 		return nil, err
 	}

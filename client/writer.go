@@ -103,7 +103,7 @@ func (s *StreamSet) resolveLayout(ctx context.Context) (*producer.Layout, error)
 	if layout := s.layout.Load(); layout != nil {
 		return layout, nil
 	}
-	streams, err := s.writer.client.resolveWrittenStreams(ctx, s.streams)
+	streams, err := s.writer.client.resolveWrittenStreams(ctx, s.streams, false)
 	if err != nil {
 		return nil, err
 	}
@@ -224,7 +224,7 @@ func (w *Writer) submitDelete(
 	if err := stream.Validate(); err != nil {
 		return nil, err
 	}
-	resolved, err := w.client.resolveWrittenStreams(ctx, []series.Stream{stream})
+	resolved, err := w.client.resolveWrittenStreams(ctx, []series.Stream{stream}, true)
 	if err != nil {
 		return nil, err
 	}

@@ -67,6 +67,24 @@ An owner's refusal fails all updates on its connection. So the client describes 
 
 A comparison such as `kv>=230` was read as the key `kv>`. Nodes now evaluate comparisons, and confirm that in their response. Subscriptions and `changes` refuse them, because the history of tags supports only equality.
 
+## Independent review
+
+| Finding | Change |
+| --- | --- |
+| Concurrent first writes of `temperature@U` and `humidity@U` were both acknowledged in the first round of a test. Two `StreamSet`s of one `Writer` needed no race, and stayed merged, because each checks its names once. | The client creates a missing stream, and then compares its stored name. That adds a commit and a lookup to the first write. A check by the owner would make its sequencer read metadata. |
+| Without the scope `read`, the check was skipped. | Such a name is refused. `NAME` with an ID needs no check. |
+| `NAME` of a stream with its own ID read as empty before the finalization, beyond 32,768 such streams, and if it contained `::`. A deletion by that name reported success. | One flag replaces those fingerprints. A cluster with the flag searches for missing names, as 0.4.0 did, and refuses them. |
+| The pattern of a possible entry matched `retrying now",host="a"` and `level=info msg=ready`. Telegraf discards the whole batch of such a valid string. | The first field must have a valid key, and a value that can give a point or lead to a string. The decoder agreed on 3 million random lines, after it had shown that a malformed value can precede a string. |
+
+These passed without a change: line protocol that creates names with `::` during a rolling upgrade, 32,771 former names, a restore and a data backup
+of the record, and a partly failed update of tags over HTTP, also with `Phasordb-Attempt`.
+
+Three findings stay open:
+
+- W24, a status stream that alone has its own ID. Setting the record's flag at its first write would make that write depend on the config store, and searching always would bring S26 back.
+- W25, a read by the literal ID of a keyed name. That ID is in another range than the stream, so a refusal needs a search of all ranges for each unknown ID.
+- S33, damaged metadata during the listing. To accept a former name meanwhile, its owner would have to read whether that stream exists.
+
 ## Lines
 
 | Part | Before | After |

@@ -24,7 +24,7 @@ func (r *Request) ReadAuditLog(ctx context.Context) ([]series.AuditEntry, error)
 	if filter.Limit, err = strconv.Atoi(cmp.Or(r.Parameters.Get("limit"), "0")); err != nil {
 		return nil, invalidf("limit=%.32q, expected 1 to %d", r.Parameters.Get("limit"), series.MaxAuditLimit)
 	}
-	streams, err := ParseStreams(ctx, r.Client, r.Parameters)
+	streams, err := parseUncheckedStreams(ctx, r.Client, r.Parameters)
 	switch {
 	case err != nil:
 		return nil, err

@@ -25,7 +25,7 @@ func parseDeletionFilter(ctx context.Context, c *client.Client, parameters url.V
 	if err := CheckParameters(parameters, []string{"deletion", "stream", "id", "prefix", "since"}); err != nil {
 		return filter, err
 	}
-	streams, err := ParseStreams(ctx, c, parameters)
+	streams, err := parseUncheckedStreams(ctx, c, parameters)
 	if err != nil {
 		return filter, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -16,7 +17,25 @@ const maxSelectedStreams = 100_000
 
 // ParseStreams returns the distinct streams that the parameters "stream" and
 // "id" list. A stream that is listed by ID has that ID as its name.
+//
+// It refuses a name by which release 0.4.0 may have found a stream with an ID of its own, which would otherwise seem empty.
 func ParseStreams(ctx context.Context, c *client.Client, parameters url.Values) ([]series.Stream, error) {
+	streams, err := parseUncheckedStreams(ctx, c, parameters)
+	if err != nil || !c.MayHaveFormerOwnIDs() {
+		return streams, err
+	}
+	named := slices.DeleteFunc(slices.Clone(streams), func(stream series.Stream) bool {
+		id, _ := uuid.Parse(stream.Name)
+		return id == stream.ID || stream.Name != stream.BaseName()
+	})
+	if err := quantity.CheckMissingNames(ctx, c, named); err != nil && !series.HasCode(err, series.CodeForbidden) {
+		return nil, err
+	}
+	return streams, nil
+}
+
+// parseUncheckedStreams is ParseStreams for requests that expect missing streams.
+func parseUncheckedStreams(ctx context.Context, c *client.Client, parameters url.Values) ([]series.Stream, error) {
 	if slices.Contains(parameters["stream"], "") {
 		return nil, invalidf("parameter stream is empty")
 	}
@@ -82,7 +101,7 @@ func (r *Request) describeListedStreams(ctx context.Context) (streams []series.S
 	} else if value := r.Parameters.Get("unknown"); value != "omit" {
 		return nil, invalidf("unknown=%q: expected omit", value)
 	}
-	listed, err := r.parseListedStreams(ctx)
+	listed, err := requireStreams(parseUncheckedStreams(ctx, r.Client, r.Parameters))
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +115,10 @@ func (r *Request) describeListedStreams(ctx context.Context) (streams []series.S
 }
 
 func (r *Request) parseListedStreams(ctx context.Context) ([]series.Stream, error) {
-	streams, err := ParseStreams(ctx, r.Client, r.Parameters)
+	return requireStreams(ParseStreams(ctx, r.Client, r.Parameters))
+}
+
+func requireStreams(streams []series.Stream, err error) ([]series.Stream, error) {
 	if err == nil && len(streams) == 0 {
 		err = invalidf("no stream is selected: the parameter stream is missing")
 	}

@@ -5,11 +5,15 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -22,7 +26,9 @@ import (
 
 func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 1})
-	t.Run("DeletionOvertakesAnUpdate", func(t *testing.T) { testTagUpdateThatADeletionOvertakes(t, s) })
+	for name, attempt := range map[string]string{"NoAttempt": "", "Producer": "producer=7&number="} {
+		t.Run("DeletionOvertakesAnUpdate/"+name, func(t *testing.T) { testTagUpdateThatADeletionOvertakes(t, s, "overtaken"+name+"/", attempt) })
+	}
 	const streamCount = 20
 	for index := range streamCount {
 		names := []string{fmt.Sprint("tagged/", index), fmt.Sprint("deleted/", index)}
@@ -70,12 +76,13 @@ func (c interceptedConn) Write(data []byte) (int, error) {
 }
 
 // testTagUpdateThatADeletionOvertakes deletes a stream between the check of an update and its write.
-func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer) {
+// Unless it is empty, attempt is the header Phasordb-Attempt without its number.
+func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer, prefix, attempt string) {
 	const streamCount = 2000 // An owner checks up to 1,024 together.
 	const deletedIndex = 1500
 	created, ids := make([]series.Stream, streamCount), make([]series.StreamID, streamCount)
 	for index := range created {
-		created[index] = series.Named(fmt.Sprint("overtaken/", index))
+		created[index] = series.Named(fmt.Sprintf("%s%04d", prefix, index))
 		ids[index] = created[index].ID
 	}
 	writer := s.client.NewWriter(client.WriterOptions{})
@@ -94,24 +101,31 @@ func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer) {
 	require.NoError(t, err)
 	defer connection.Close()
 
-	outcomes, err := connection.UpdateEachStreamTags(t.Context(), ids, map[string]string{"site": "north"})
-	require.NoError(t, err)
+	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	Register(mux, connection, InfluxOrganizations{})
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/v1/streams?prefix="+prefix, strings.NewReader(`{"tags":{"site":"north"}}`))
+	if attempt != "" {
+		request.Header.Set("Phasordb-Attempt", fmt.Sprint(attempt, time.Now().UnixNano()))
+	}
+	mux.ServeHTTP(response, request)
+	var reply tagFailureDocument
+	require.NoError(t, json.Unmarshal(response.Body.Bytes(), &reply))
+	require.Equal(t, http.StatusNotFound, response.Code, reply.Message)
+	require.True(t, reply.MayBeStored)
+	require.Contains(t, reply.Message, "updated 1999 of 2000 streams")
+	require.Len(t, reply.Streams, streamCount)
 	streams, err := s.client.Describe(t.Context(), ids)
 	require.NoError(t, err)
-	for index, outcome := range outcomes {
-		require.Equal(t, created[index], outcome.Stream)
+	for index, outcome := range reply.Streams {
+		require.Equal(t, created[index].Name, outcome.Name)
+		require.Equal(t, index != deletedIndex, outcome.Updated)
 		if index == deletedIndex {
 			require.Nil(t, streams[index])
-			require.Equal(t, series.CodeNotFound, outcome.Failure.Code)
-			require.False(t, outcome.Failure.MayBeStored)
+			require.Equal(t, series.CodeNotFound, outcome.Error.Code)
+			require.False(t, outcome.Error.MayBeStored)
 		} else {
-			require.Nil(t, outcome.Failure)
-			require.Equal(t, map[string]string{"site": "north"}, streams[index].Tags)
+			require.Nil(t, outcome.Error)
+			require.Equal(t, map[string]string{"site": "north"}, streams[index].Tags, outcome.Name)
 		}
 	}
-	summary := series.AsError(series.SummarizeTagOutcomes(outcomes))
-	require.True(t, summary.MayBeStored)
-	require.Contains(t, summary.Message, "updated 1999 of 2000 streams")
-	require.Equal(t, tagOutcomeDocument{Name: "overtaken/0", Updated: true}, describeTagOutcomes(outcomes)[0])
-	require.Equal(t, series.CodeNotFound, describeTagOutcomes(outcomes)[deletedIndex].Error.Code)
 }

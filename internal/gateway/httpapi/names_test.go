@@ -4,10 +4,13 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/google/uuid"
@@ -16,13 +19,14 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestNames(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 2})
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"OwnID": testCanonicalNames, "SharedSuffix": testSharedSuffix, "Paging": testPagingOfOwnIDs, "PlacementKey": testPlacementKeys,
-		"TagComparisons": testTagComparisons,
+		"TagComparisons": testTagComparisons, "ConcurrentSharedSuffix": testConcurrentSharedSuffix, "PipelinedSharedSuffix": testPipelinedSharedSuffix,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -136,5 +140,61 @@ func testTagComparisons(t *testing.T, s *testServer) {
 		"streams?tag=kv>=high": "needs a decimal number", "streams?tag=kv=>230": "one of the operators", "streams?tag=>3": "expected a key",
 		"streams?tag=kv>=230": `kv/f\" has the value`, "subscribe?tag=kv>=230": "cannot select by a comparison",
 		"changes?since=whole&prefix=kv/a&tag=kv>=230": "cannot be selected by a comparison",
+	})
+}
+
+func testConcurrentSharedSuffix(t *testing.T, s *testServer) {
+	for range 20 {
+		suffix := "@" + uuid.NewString()
+		names := []string{"temperature" + suffix, "humidity" + suffix}
+		statuses := make([]int, len(names))
+		var requests sync.WaitGroup
+		for index, name := range names {
+			requests.Go(func() {
+				statuses[index], _ = s.send(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":%q,"times":[1],"values":[%d]}]}`, name, index))
+			})
+		}
+		requests.Wait()
+		require.ElementsMatch(t, []int{http.StatusOK, http.StatusBadRequest}, statuses)
+		index := slices.Index(statuses, http.StatusOK)
+		s.expectRows(t, map[string]string{"latest?contains=" + suffix: fmt.Sprintf("%s,1,%d", names[index], index)})
+	}
+}
+
+// testPipelinedSharedSuffix has a StreamSet, which checks its names only at its first write.
+func testPipelinedSharedSuffix(t *testing.T, s *testServer) {
+	writer := s.client.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	for range 20 {
+		suffix := "@" + uuid.NewString()
+		write := func(name string) error {
+			set, err := writer.NewStreamSet([]series.Stream{series.Named(name + suffix)})
+			require.NoError(t, err)
+			_, err = set.Write(t.Context(), []int64{1}, []float64{1})
+			return err
+		}
+		require.NoError(t, write("temperature"))
+		require.ErrorContains(t, write("humidity"), "does not end in @UUID")
+	}
+}
+
+func TestKnownIssueNames(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 1})
+	t.Run("OnlyTheStatusStreamHasItsOwnID", func(t *testing.T) {
+		s.writeStream(t, "pmu/V", "", "1,2", "100,0")
+		s.writeStream(t, "pmu/status@"+uuid.NewString(), "", "1,2", "0,32768")
+		var err error
+		if status, reply := s.send(t, `GET /v1/raw?quantity=%22pmu/V%22`, ""); status == http.StatusOK && strings.Contains(reply, "[100,0]") {
+			err = fmt.Errorf("the result has the flagged sample: %s", reply)
+		}
+		expectedfailure.RequireFailure(t, err, "has the flagged sample")
+	})
+	t.Run("KeyedStreamByItsLiteralID", func(t *testing.T) {
+		s.writeStream(t, "north::V", "", "1", "100")
+		var err error
+		if points, readError := s.client.Raw(t.Context(), series.LiteralID("north::V"), series.AllTime); readError == nil && len(points.Times) == 0 {
+			err = errors.New("the ID that release 0.4.0 derives has no points")
+		}
+		expectedfailure.RequireFailure(t, err, "has no points")
 	})
 }

@@ -63,6 +63,8 @@ const (
 	OwnStatusStreams Features = 1 << iota
 	// InfluxOrganizations have OrganizationTag, and no organization in their names.
 	InfluxOrganizations
+	// OwnIDs are not derived from the names of their streams, by which queries found them.
+	OwnIDs
 )
 
 // OrganizationTag records the InfluxDB organization that has created a stream.
@@ -70,9 +72,11 @@ const OrganizationTag = "influx_org"
 
 // FindFeatures takes a stream that a release up to 0.4.0 has stored.
 func FindFeatures(stream series.Stream) (features Features) {
-	lastPart := stream.Name[strings.LastIndexByte(stream.Name, '/')+1:]
-	if strings.Contains(strings.ToLower(lastPart), "stat") && stream.ID != series.LiteralID(stream.Name) {
-		features |= OwnStatusStreams
+	if stream.ID != series.LiteralID(stream.Name) {
+		features |= OwnIDs
+		if lastPart := stream.Name[strings.LastIndexByte(stream.Name, '/')+1:]; strings.Contains(strings.ToLower(lastPart), "stat") {
+			features |= OwnStatusStreams
+		}
 	}
 	if stream.Tags[OrganizationTag] != "" && !strings.HasPrefix(stream.Name, "org=") {
 		features |= InfluxOrganizations
@@ -93,7 +97,7 @@ func DeriveRecordedID(name string) series.StreamID {
 }
 
 // NewRecord returns the record of a whole cluster. fingerprints are those of the former names. As space permits, it adds
-// misleadingFingerprints: those of other IDs that stored names now derive, so that a query of one fails instead of returning no points.
+// misleadingFingerprints: those of the UUIDs in which former names end, so that a query of one fails instead of returning no points.
 func NewRecord(fingerprints, misleadingFingerprints []uint64, features Features) Record {
 	encoded := []byte{byte(Listed), byte(features)}
 	if len(fingerprints) > MaxNameCount {

@@ -26,7 +26,7 @@ func TestRecord(t *testing.T) {
 		require.False(t, record.MayHave(OwnStatusStreams))
 		require.Equal(t, None, NewRecord(nil, nil, 0))
 	})
-	t.Run("OwnIDsNeverDisplaceFormerNames", func(t *testing.T) {
+	t.Run("SuffixesNeverDisplaceFormerNames", func(t *testing.T) {
 		record := NewRecord(makeFingerprints("k::", MaxNameCount-1), makeFingerprints("own", 10), 0)
 		require.Equal(t, Listed, record.GetPhase())
 		require.Equal(t, MaxNameCount, record.CountNames())

@@ -82,6 +82,27 @@ func selectFirstStream(byName map[string]series.Stream, names []string) series.S
 	return series.Stream{}
 }
 
+// CheckMissingNames fails if one of streams does not exist, but a stream with an ID of its own has its name as the base name.
+func CheckMissingNames(ctx context.Context, source Source, streams []series.Stream) error {
+	stored, err := source.Describe(ctx, series.ListIDs(streams))
+	if err != nil {
+		return err
+	}
+	var names []string
+	for index, stream := range stored {
+		if stream == nil {
+			names = append(names, streams[index].Name)
+		}
+	}
+	found, err := findOwnIDStreams(ctx, source, names, func(_, _ series.Stream) error { return nil })
+	for _, name := range names {
+		if other, exists := found[name]; exists {
+			return series.Errorf(series.CodeNotFound, "stream %q does not exist; select the one with an ID of its own as %q, or by that ID", name, other.Name)
+		}
+	}
+	return err
+}
+
 // findOwnIDStreams returns the streams that have IDs of their own and one of baseNames, by that name. It asks every range.
 func findOwnIDStreams(ctx context.Context, source Source, baseNames []string, handleDuplicate duplicateHandler) (map[string]series.Stream, error) {
 	if len(baseNames) == 0 {

@@ -115,8 +115,7 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 			if isFormer && len(response.Fingerprints) <= formernames.MaxNameCount {
 				response.Fingerprints = append(response.Fingerprints, formernames.ComputeFingerprint(recordedID))
 			}
-			isMisleading := isFormer && recordedID != derivedID || series.IsPlainName(stream.Name) && stream.ID != derivedID
-			if isMisleading && len(response.MisleadingFingerprints) < formernames.MaxNameCount {
+			if isFormer && recordedID != derivedID && len(response.MisleadingFingerprints) < formernames.MaxNameCount {
 				response.MisleadingFingerprints = append(response.MisleadingFingerprints, formernames.ComputeFingerprint(derivedID))
 			}
 		}
