@@ -81,9 +81,9 @@ of the record, and a partly failed update of tags over HTTP, also with `Phasordb
 
 Three findings stay open:
 
-- W24, a status stream that alone has its own ID. Setting the record's flag at its first write would make that write depend on the config store, and searching always would bring S26 back.
-- W25, a read by the literal ID of a keyed name. That ID is in another range than the stream, so a refusal needs a search of all ranges for each unknown ID.
-- S33, damaged metadata during the listing. To accept a former name meanwhile, its owner would have to read whether that stream exists.
+- W25, a status stream that alone has its own ID. Setting the record's flag at its first write would make that write depend on the config store, and searching always would bring S26 back.
+- W26, a read by the literal ID of a keyed name. That ID is in another range than the stream, so a refusal needs a search of all ranges for each unknown ID.
+- S35, damaged metadata during the listing. To accept a former name meanwhile, its owner would have to read whether that stream exists.
 
 ## Lines
 
