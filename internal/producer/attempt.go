@@ -62,6 +62,7 @@ func (p *part) makeRequestMark() *pb.RequestMark {
 		mark.Producer, mark.Index = p.shard.hashStream(mark.Producer, uint64(p.payload.kind)), 1
 	case p.payload.block == nil:
 		mark.Producer, mark.Index = p.shard.hashStream(p.shard.hashStream(mark.Producer, mark.Number), uint64(p.payload.kind)), 1
+		mark.Digest = uint32(a.request.Digest) | 1
 	case hasSingleRequest:
 		mark.Producer ^= a.blockDigest
 	default:

@@ -1,5 +1,6 @@
 """Tests against a server with scripted replies."""
 
+import copy
 import http.server
 import json
 import socket
@@ -106,6 +107,23 @@ def test_producer_is_not_shared(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("os.getpid", lambda: -1)
     with pool.acquire_producer() as forked:
         assert forked not in (first, concurrent)
+
+
+def test_copy_of_a_client_has_its_own_producers(server: ScriptedServer) -> None:
+    server.replies = [format_reply(200, '{"point_count": 1}')] * 2
+    client = phasordb.Client(server.url)
+    client.write_table(TABLE)
+    copy.deepcopy(client).write_table(TABLE)
+    assert server.attempts[0]["producer"] != server.attempts[1]["producer"]
+
+
+def test_refusal_by_an_old_node_is_retryable(server: ScriptedServer) -> None:
+    message = 'parameter "producer" is not one of request, number, retry, stamp, ranges, start_time'
+    document = {"code": "invalid", "message": message, "retryable": False, "may_be_stored": False}
+    server.replies = [format_reply(400, json.dumps(document))]
+    with pytest.raises(phasordb.PhasorDBError, match="upgrade and finalize") as failure:
+        phasordb.Client(server.url, retry_seconds=0).write_table(TABLE)
+    assert (failure.value.retryable, failure.value.may_be_stored) == (True, False)
 
 
 def test_write_whose_upload_is_interrupted_is_not_stored() -> None:

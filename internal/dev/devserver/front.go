@@ -27,7 +27,7 @@ const probeTimeout = 10 * time.Second
 func newFront(c *client.Client, proxyTLS *tls.Config, organizations httpapi.InfluxOrganizations) http.Handler {
 	dialer := transport.NewDialer(proxyTLS, "")
 	mux := http.NewServeMux()
-	httpapi.Register(mux, c, organizations)
+	httpapi.Register(mux, c, organizations, time.Now)
 	web.Register(mux)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {

@@ -54,6 +54,7 @@ type api struct {
 	// Nodes share their capacity among producers, so large requests have their own.
 	writer, bulkWriter *client.Writer
 	organizations      InfluxOrganizations
+	getClusterTime     func() time.Time
 	requestWriters     *semaphore.Weighted
 
 	writePool, queryPool, readAheadPool *budget.Pool
@@ -62,9 +63,10 @@ type api struct {
 }
 
 // Register adds the routes of the API to mux. They work until c is closed.
-func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganizations) {
+// getClusterTime is the clock from which clients derive the numbers of their requests.
+func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganizations, getClusterTime func() time.Time) {
 	a := &api{
-		client: c, organizations: organizations,
+		client: c, organizations: organizations, getClusterTime: getClusterTime,
 		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions),
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
@@ -78,10 +80,10 @@ func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganiza
 
 func (a *api) listRoutes() map[string]handlerFunc {
 	routes := map[string]handlerFunc{
-		"POST /v1/write":       deduplicate(a.handleWrite),
-		"DELETE /v1/points":    deduplicate(a.bufferBody(a.limitWriters(a.handleDeletePoints))),
-		"DELETE /v1/streams":   deduplicate(a.bufferBody(a.limitWriters(a.handleDeleteStreams))),
-		"PATCH /v1/streams":    deduplicate(a.bufferBody(a.limitWriters(a.handleUpdateTags))),
+		"POST /v1/write":       a.deduplicate(a.handleWrite),
+		"DELETE /v1/points":    a.deduplicate(a.bufferBody(addDigest(a.limitWriters(a.handleDeletePoints)))),
+		"DELETE /v1/streams":   a.deduplicate(a.bufferBody(addDigest(a.limitWriters(a.handleDeleteStreams)))),
+		"PATCH /v1/streams":    a.deduplicate(a.bufferBody(addDigest(a.limitWriters(a.handleUpdateTags)))),
 		"GET /v1/audit":        a.handleReadAuditLog,
 		"GET /v1/subscribe":    a.handleSubscribe,
 		"POST /v1/subscribe":   a.handleSubscribe,

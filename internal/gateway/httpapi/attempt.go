@@ -60,12 +60,12 @@ type releasedAttempt struct {
 	isFirst bool
 }
 
-func serveReleasedAttempt(handler handlerFunc, response http.ResponseWriter, request *http.Request, parameters url.Values) error {
+func serveReleasedAttempt(handler handlerFunc, response timedResponse, request *http.Request, parameters url.Values) error {
 	attempt, err := parseAttempt(parameters)
 	if err != nil {
 		return describeHeaderError(err)
 	}
-	if next := attempt.listCorrections(); len(next) > 0 {
+	if next := attempt.listCorrections(response.getClusterTime()); len(next) > 0 {
 		discardBody(response, request)
 		writeAttemptRefusal(response, series.Errorf(series.CodeUnavailable,
 			"repeat the request with the parameters of the header %s, and a start_time from the header %s", attemptHeader, timeHeader), next)
@@ -85,13 +85,13 @@ func serveReleasedAttempt(handler handlerFunc, response http.ResponseWriter, req
 }
 
 // listCorrections returns the parameters that the client must change before anything is stored.
-func (a *releasedAttempt) listCorrections() url.Values {
+func (a *releasedAttempt) listCorrections(now time.Time) url.Values {
 	next := url.Values{}
 	if !a.hasStamp {
 		next.Set("stamp", placeholderStamp)
 	}
-	if lead := measureLead(a.Number); a.isFirst && (lead > maxNumberLead || lead < -maxFirstNumberLag) {
-		next.Set("ranges", formatRemainder(uint64(time.Now().UnixNano()), false))
+	if lead := measureLead(a.Number, now); a.isFirst && (lead > maxNumberLead || lead < -maxFirstNumberLag) {
+		next.Set("ranges", formatRemainder(uint64(now.UnixNano()), false))
 	}
 	return next
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fencedRequest is the client's side of the attempts of the request "METHOD PATH".
@@ -100,9 +99,12 @@ func TestAbandonedRequests(t *testing.T) {
 	t.Run("InvalidHeader", func(t *testing.T) { testInvalidAttemptHeaderIsRefused(t, server) })
 	t.Run("EndedRequest", func(t *testing.T) { testWriteOfAnEndedRequestIsNotSent(t, server) })
 	t.Run("ClosedConnection", func(t *testing.T) { testPausedNodeIgnoresTheRequestsOfClosedConnections(t, server) })
-	t.Run("LateRequestWithoutAnAttempt", func(t *testing.T) { testLateRequestWithoutAnAttemptReplacesNothing(t, server) })
+	t.Run("LateRequestWithoutANumber", func(t *testing.T) { testLateRequestWithoutANumberIsANewWrite(t, server) })
 	t.Run("NumberOutOfRange", func(t *testing.T) { testNumberFromAWrongClockStoresNothing(t, server) })
 	t.Run("EarlierRequest", func(t *testing.T) { testAbandonedRequestDoesNotFollowTheNextOne(t, server) })
+	t.Run("ReusedNumber", func(t *testing.T) { testReusedNumberWithOtherContentIsNotAcknowledged(t, server) })
+	t.Run("RelativeDeletion", func(t *testing.T) { testRepeatedRelativeDeletionTakesEffectOnce(t, server) })
+	t.Run("ClusterClock", func(t *testing.T) { testNumbersFollowTheClockOfTheCluster(t, server) })
 	t.Run("RepeatedRequest", func(t *testing.T) { testRepeatedRequestTakesEffectOnce(t, server) })
 	t.Run("LateAttempts", func(t *testing.T) { testLateAttemptsHaveNoEffectAlsoAtTheNextOwner(t, server) })
 }
@@ -157,7 +159,8 @@ func (s *testServer) checkValue(t *testing.T, name string, expected float64) err
 	return nil
 }
 
-func testLateRequestWithoutAnAttemptReplacesNothing(t *testing.T, s *testServer) {
+// No server can tell it from an intended write. See "Assumptions" in docs/guarantees.md.
+func testLateRequestWithoutANumberIsANewWrite(t *testing.T, s *testServer) {
 	ctx, abandon := context.WithCancel(t.Context())
 	defer abandon()
 	held := make(chan string, 1)
@@ -176,7 +179,7 @@ func testLateRequestWithoutAnAttemptReplacesNothing(t *testing.T, s *testServer)
 	for _, body := range []string{formatPointWrite("unnumbered", 1), formatPointWrite("unnumbered", 2), <-held} {
 		s.expectReply(t, "POST /v1/write", body, `{"point_count":1}`)
 	}
-	expectedfailure.RequireFailure(t, s.checkValue(t, "unnumbered", 2), "has the value 1")
+	require.NoError(t, s.checkValue(t, "unnumbered", 1))
 }
 
 func testRepeatedRequestTakesEffectOnce(t *testing.T, s *testServer) {
@@ -274,6 +277,49 @@ func testAbandonedRequestDoesNotFollowTheNextOne(t *testing.T, s *testServer) {
 	require.NoError(t, s.checkValue(t, "ordered", 2))
 }
 
+func testReusedNumberWithOtherContentIsNotAcknowledged(t *testing.T, s *testServer) {
+	const deletion = "DELETE /v1/points?stream=reused&time_unit=ns&end=9&start="
+	for index, test := range []struct{ line, body, otherLine, otherBody string }{
+		{"POST /v1/write", formatPointWrite("reused", 1), "POST /v1/write", formatPointWrite("reused", 2)},
+		{"PATCH /v1/streams?stream=reused", `{"tags":{"a":"1"}}`, "PATCH /v1/streams?stream=reused", `{"tags":{"b":"1"}}`},
+		{deletion + "5", "", deletion + "0", ""},
+	} {
+		request := s.newNumberedRequest(300+index, test.line, test.body)
+		request.sendUntilStored(t)
+		request.line, request.body = test.otherLine, test.otherBody
+		status, _ := request.sendAttempt(t, request.parameters.Encode())
+		require.Equal(t, http.StatusServiceUnavailable, status, test.line)
+	}
+	require.NoError(t, s.checkValue(t, "reused", 1))
+}
+
+func testRepeatedRelativeDeletionTakesEffectOnce(t *testing.T, s *testServer) {
+	request := s.newNumberedRequest(310, "DELETE /v1/points?stream=relative&time_unit=ns&start=0&end=now", "")
+	request.sendUntilStored(t)
+	s.expectReply(t, "POST /v1/write", formatPointWrite("relative", 1), `{"point_count":1}`)
+	request.sendUntilStored(t)
+	require.NoError(t, s.checkValue(t, "relative", 1))
+}
+
+func testNumbersFollowTheClockOfTheCluster(t *testing.T, s *testServer) {
+	clusterTime, mux := time.Now().Add(-time.Hour), http.NewServeMux()
+	Register(mux, s.client, InfluxOrganizations{}, func() time.Time { return clusterTime })
+	const released = "request=320&number=1&retry=0&stamp=0-0-0&start_time="
+	for header, expected := range map[string]int{
+		"producer=321&first=1&number=" + formatNumber(clusterTime): http.StatusOK,
+		"producer=322&first=1&number=" + formatNumber(time.Now()):  http.StatusServiceUnavailable,
+		released + formatNumber(clusterTime):                       http.StatusOK,
+		released + formatNumber(time.Now()):                        http.StatusPreconditionFailed,
+	} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/write", strings.NewReader(formatPointWrite("group", 1)))
+		request.Header.Set(attemptHeader, header)
+		response := httptest.NewRecorder()
+		mux.ServeHTTP(response, request)
+		require.Equal(t, expected, response.Code, header)
+		require.Equal(t, formatNumber(clusterTime), response.Header().Get(timeHeader), header)
+	}
+}
+
 func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {
 	first := s.newFencedRequest(100, "", "POST /v1/write", formatPointWrite("shared", 1))
 	first.advanceAttempt(url.Values{"retry": {"1"}, "number": {"1000000"}})
@@ -317,7 +363,7 @@ func testWriteOfAnEndedRequestIsNotSent(t *testing.T, s *testServer) {
 	require.NoError(t, err)
 	defer connection.Close()
 	mux := http.NewServeMux()
-	Register(mux, connection, InfluxOrganizations{})
+	Register(mux, connection, InfluxOrganizations{}, time.Now)
 	sendWrite := func(ctx context.Context, body string) int {
 		response := httptest.NewRecorder()
 		mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/write", strings.NewReader(body)))

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -45,7 +46,7 @@ func startTestServer(t *testing.T, config localcluster.Config) *testServer {
 	cluster := clustertest.Start(t, config)
 	connection := cluster.ConnectClient(t.Context())
 	mux := http.NewServeMux()
-	Register(mux, connection, InfluxOrganizations{})
+	Register(mux, connection, InfluxOrganizations{}, time.Now)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return &testServer{server.URL, cluster, connection, loadSpecification(t)}

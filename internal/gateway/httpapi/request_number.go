@@ -1,12 +1,15 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/requestid"
@@ -17,7 +20,7 @@ const (
 	// attemptHeader has the form of a URL query. docs/http-api.md describes its parameters. Release 0.4.0 refuses
 	// the parameter producer, whereas it would ignore another header, and store the request without a guarantee.
 	attemptHeader = "Phasordb-Attempt"
-	// timeHeader has the gateway's Unix time in nanoseconds, from which a client derives the numbers of its requests.
+	// timeHeader has the cluster's Unix time in nanoseconds, from which a client derives the numbers of its requests.
 	timeHeader = "Phasordb-Time"
 	// Once a range has evicted the mark of a request, it refuses lower numbers. maxNumberLead keeps those in the past.
 	maxNumberLead = 5 * time.Second
@@ -28,40 +31,47 @@ const (
 )
 
 // timedResponse sets timeHeader when the reply is sent.
-type timedResponse struct{ http.ResponseWriter }
+type timedResponse struct {
+	http.ResponseWriter
+	getClusterTime func() time.Time
+}
+
+func (r timedResponse) setTimeHeader() {
+	r.Header().Set(timeHeader, strconv.FormatInt(r.getClusterTime().UnixNano(), 10))
+}
 
 func (r timedResponse) WriteHeader(status int) {
-	r.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
+	r.setTimeHeader()
 	r.ResponseWriter.WriteHeader(status)
 }
 
 func (r timedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 // deduplicate makes the mutations of handler take effect only once in all attempts of a request that has attemptHeader.
-func deduplicate(handler handlerFunc) handlerFunc {
+func (a *api) deduplicate(handler handlerFunc) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
 		header := request.Header.Get(attemptHeader)
 		if header == "" {
 			return handler(response, request)
 		}
-		response = timedResponse{response}
+		timed := timedResponse{response, a.getClusterTime}
 		parameters, err := url.ParseQuery(header)
 		switch {
 		case err != nil:
 			err = describeHeaderError(err)
 		case parameters.Has("producer"):
-			err = serveNumberedRequest(handler, response, request, parameters)
+			err = serveNumberedRequest(handler, timed, request, parameters)
 		default:
-			err = serveReleasedAttempt(handler, response, request, parameters)
+			err = serveReleasedAttempt(handler, timed, request, parameters)
 		}
 		if err != nil { // The caller writes that reply.
-			response.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
+			timed.setTimeHeader()
 		}
 		return err
 	}
 }
 
-func serveNumberedRequest(handler handlerFunc, response http.ResponseWriter, request *http.Request, parameters url.Values) error {
+func serveNumberedRequest(handler handlerFunc, response timedResponse, request *http.Request, parameters url.Values) error {
 	producer, producerError := parseUnsigned(parameters, "producer", 64)
 	number, numberError := parseUnsigned(parameters, "number", 63)
 	if err := errors.Join(export.CheckParameters(parameters, []string{"producer", "number", "first"}), producerError, numberError); err != nil {
@@ -70,7 +80,7 @@ func serveNumberedRequest(handler handlerFunc, response http.ResponseWriter, req
 	if number < minRequestNumber && parameters.Get("first") != "1" {
 		return series.Errorf(series.CodeInvalid, "the header %s has number=%d, expected a Unix time in nanoseconds", attemptHeader, number)
 	}
-	if lead := measureLead(number); lead > maxNumberLead || (lead < -maxFirstNumberLag && parameters.Get("first") == "1") {
+	if lead := measureLead(number, response.getClusterTime()); lead > maxNumberLead || (lead < -maxFirstNumberLag && parameters.Get("first") == "1") {
 		discardBody(response, request)
 		return series.Errorf(series.CodeUnavailable,
 			"the number of the request differs from the header %s by %v, expected at most %v ahead and %v behind", timeHeader, lead, maxNumberLead, maxFirstNumberLag)
@@ -78,7 +88,27 @@ func serveNumberedRequest(handler handlerFunc, response http.ResponseWriter, req
 	return handler(response, request.WithContext(requestid.WithRequest(request.Context(), requestid.Request{Producer: producer, Number: number})))
 }
 
-func measureLead(number uint64) time.Duration { return time.Until(time.Unix(0, int64(number))) }
+// addDigest follows bufferBody. The digest is of the request's text, because a time such as now-5m differs between attempts.
+func addDigest(handler handlerFunc) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		identity, isSet := requestid.GetRequest(request.Context())
+		if !isSet {
+			return handler(response, request)
+		}
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return err
+		}
+		identity.Digest = xxhash.Sum64(body) ^ xxhash.Sum64String(request.URL.Query().Encode())
+		request = request.WithContext(requestid.WithRequest(request.Context(), identity))
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		return handler(response, request)
+	}
+}
+
+func measureLead(number uint64, now time.Time) time.Duration {
+	return time.Unix(0, int64(number)).Sub(now)
+}
 
 func parseUnsigned(parameters url.Values, name string, bitCount int) (uint64, error) {
 	value, err := strconv.ParseUint(parameters.Get(name), 10, bitCount)

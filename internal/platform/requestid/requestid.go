@@ -10,6 +10,8 @@ import (
 type Request struct {
 	// A producer has one request at a time, and its numbers increase.
 	Producer, Number uint64
+	// Digest identifies the content of a deletion or of an update of tags.
+	Digest uint64
 	// Attempt is nil unless the request has the header of release 0.4.0. Its producer then has no other request.
 	Attempt *Attempt
 }
@@ -24,7 +26,10 @@ type Attempt struct {
 type AttemptRefusedError struct{ MinAttemptNumber uint64 }
 
 func (e *AttemptRefusedError) Error() string {
-	return fmt.Sprintf("a node of release 0.4.0 accepts only the header Phasordb-Attempt, with a number from %d", e.MinAttemptNumber)
+	if e.MinAttemptNumber > 0 {
+		return fmt.Sprintf("a node of release 0.4.0 expects the header Phasordb-Attempt to have a number from %d", e.MinAttemptNumber)
+	}
+	return "a node of release 0.4.0 has refused the header Phasordb-Attempt; its parameter producer needs an upgraded and finalized cluster"
 }
 
 type requestKey struct{}

@@ -53,7 +53,10 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 	if err != nil {
 		return err
 	}
-	api := &lazyAPI{organizations: organizations, connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) }}
+	api := &lazyAPI{
+		organizations: organizations, getClusterTime: component.GetGroupTime,
+		connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) },
+	}
 	defer api.close()
 	serveNode(env, component, config, api.openSearcher)
 	serveAuditLog(env, component, objects)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/httpapi"
@@ -15,8 +16,9 @@ import (
 // lazyAPI starts the HTTP API at its first request, or at the first search that needs its client. That client keeps
 // a routing table and a stream of heartbeats, which a node that serves only the Go client does not need.
 type lazyAPI struct {
-	connect       func(context.Context) (*client.Client, error)
-	organizations httpapi.InfluxOrganizations
+	connect        func(context.Context) (*client.Client, error)
+	organizations  httpapi.InfluxOrganizations
+	getClusterTime func() time.Time
 
 	mutex  sync.Mutex
 	client *client.Client
@@ -41,7 +43,7 @@ func (a *lazyAPI) start(ctx context.Context) (err error) {
 			return err
 		}
 		a.mux = http.NewServeMux()
-		httpapi.Register(a.mux, a.client, a.organizations)
+		httpapi.Register(a.mux, a.client, a.organizations, a.getClusterTime)
 	}
 	return nil
 }

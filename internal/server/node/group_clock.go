@@ -90,6 +90,14 @@ func (c *groupClock) getLatestTime() int64 {
 	return latest
 }
 
+// GetGroupTime returns the median clock of the node's journal group, or the node's own until it has a sample.
+func (n *Node) GetGroupTime() time.Time {
+	if current := n.current.Load(); current != nil {
+		return time.Unix(0, current.clock.getMedianTime())
+	}
+	return n.scheduler.Now()
+}
+
 // runClockSampler records the wall clock of one member of group in clock, until ctx ends.
 func (n *Node) runClockSampler(ctx context.Context, clock *groupClock, group string, member int) {
 	for retryDelay := minClockRetryDelay; ctx.Err() == nil; retryDelay = min(2*retryDelay, maxClockRetryDelay) {

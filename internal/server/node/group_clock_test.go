@@ -33,6 +33,16 @@ func TestGroupClockBoundsTheTimeByTheNodeAndTheMedianReplica(t *testing.T) {
 	}
 }
 
+func TestGroupTimeIgnoresAWrongClockOfTheNode(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		journal := &fakeJournal{readClock: func() time.Time { return time.Now().Add(offset) }}
+		runWithJournal(t, cluster.NewestFormatVersion, journal, func(t *testing.T, f *fixture) {
+			synctest.Wait()
+			require.Equal(t, offset, time.Until(f.node.GetGroupTime()))
+		})
+	}
+}
+
 func TestDeletionOnANodeWithASlowClockHasTheTimeOfItsJournalGroup(t *testing.T) {
 	const clockError, sampleDelay = 8 * 24 * time.Hour, 100 * time.Millisecond
 	journal := &fakeJournal{readClock: func() time.Time {

@@ -10,6 +10,8 @@ ATTEMPT_HEADER = "Phasordb-Attempt"
 TIME_HEADER = "Phasordb-Time"
 # A producer whose last number is further ahead of the cluster's clock is replaced.
 MAX_LEAD_NANOSECONDS = 10**9
+# A node of release 0.4.0 refuses the header as invalid, with this in its message.
+OLD_NODE_REFUSAL = 'parameter "producer" is not one of request,'
 
 
 class Producer:
@@ -40,6 +42,10 @@ class ProducerPool:
 
     def __init__(self) -> None:
         self._idle_producers: list[Producer] = []
+
+    def __reduce__(self) -> tuple[type["ProducerPool"], tuple[()]]:
+        """Give a copy no producers. It can be in this process, or on a host that has the same process ID."""
+        return ProducerPool, ()
 
     @contextlib.contextmanager
     def acquire_producer(self) -> Iterator[Producer]:

@@ -16,7 +16,7 @@ from http import HTTPStatus
 from os import PathLike
 from typing import TypeVar
 
-from ._attempts import ATTEMPT_HEADER, MAX_LEAD_NANOSECONDS, TIME_HEADER, ProducerPool
+from ._attempts import ATTEMPT_HEADER, MAX_LEAD_NANOSECONDS, OLD_NODE_REFUSAL, TIME_HEADER, ProducerPool
 from ._errors import PhasorDBError, is_interrupted_upload, is_timeout, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
@@ -223,6 +223,9 @@ class Transport:
                     return read_body(require_success(reply))
             except PhasorDBError as error:
                 may_be_stored |= error.may_be_stored
+                if OLD_NODE_REFUSAL in error.message:
+                    message = "the node runs release 0.4.0; upgrade and finalize the cluster, or use the package 0.4.0"
+                    raise PhasorDBError("unavailable", message, retryable=True) from error
                 raise
 
         def read_reply(url: str) -> bytes:

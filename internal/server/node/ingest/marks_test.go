@@ -70,6 +70,29 @@ func TestBusyRangeEvictsOnlyItsOwnEarliestRequests(t *testing.T) {
 	require.Equal(t, dedup.NotStored, tracker.findRequestOutcome(makeMutation(busy, requestCount)))
 }
 
+func TestManyBusyRangesShareTheLimitOfTheCaches(t *testing.T) {
+	t.Parallel()
+	const rangeCount, requestCount = 64, maxCachedCount + maxCachedCount/3
+	tracker, ranges := newMarkTracker(func() uint64 { return requestCount }), map[uint32]*ownedRange{}
+	var layouts []*boundLayout
+	for index := range uint32(rangeCount) {
+		ranges[index] = new(ownedRange)
+		layouts = append(layouts, &boundLayout{ranges: []*ownedRange{ranges[index]}})
+	}
+	tracker.countCachedMarks(ranges)
+	mark := &pb.RequestMark{Index: 1}
+	for number := range uint64(requestCount) {
+		mark.Producer, mark.Number = number, number
+		tracker.recordRequest(pendingMutation{layout: layouts[number%rangeCount], request: mark})
+	}
+	require.LessOrEqual(t, tracker.cachedCount, maxCachedCount)
+	require.Equal(t, dedup.Stored, tracker.findRequestOutcome(pendingMutation{layout: layouts[mark.Number%rangeCount], request: mark}))
+	for number := range uint64(rangeCount) {
+		mark.Producer, mark.Number = number, number
+		require.NotEqual(t, dedup.NotStored, tracker.findRequestOutcome(pendingMutation{layout: layouts[number], request: mark}))
+	}
+}
+
 func TestRestoreMakesStoredRequestsUnknown(t *testing.T) {
 	t.Parallel()
 	writer, request := dedup.Mark{Number: 1, Position: cluster.Position{Epoch: 1}}, dedup.Mark{Number: 5, Index: 1}
