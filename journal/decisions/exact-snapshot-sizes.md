@@ -18,3 +18,9 @@ was missed or multiplied, by more than the test's 25%. Two fixes had grouped the
 
 Both estimates are deleted (about 170 lines). A list is measured by default up to the old limit, where it took no sample. A longer one has the counts and no size, unless the
 request names a snapshot or passes `measure=true`. Nodes ignore the sample divisor of a 0.4.0 client, so its long lists are exact and slower.
+
+## What a review found
+
+The sizes after overwrites and deletions were compared with the indexes of the objects. They lacked only the second copy of the metadata list, 80 of 909,199 bytes, which now counts.
+After the deletion of half of a stream, the size was 228 kB and then 454 kB. Both are right: compaction does not consult snapshots, and copied the live half out of an object that the snapshot keeps.
+That costs space until the snapshot is deleted, and is unchanged.

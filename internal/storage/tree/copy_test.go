@@ -87,7 +87,7 @@ func TestDifferenceMatchesFullWalksOfBothRoots(t *testing.T) {
 				isInBase := r.listBlobs(roots[1])
 				for blob := range r.listBlobs(roots[0]) {
 					if !isInBase[blob] {
-						expectedBytes += uint64(blob.Length)
+						expectedBytes += uint64(blob.GetStoredBytes())
 					}
 				}
 				actual, err := r.store.MeasureDifference(r.Context(), roots[0], roots[1])

@@ -79,3 +79,17 @@ func BenchmarkMeasureSnapshots(b *testing.B) {
 		}
 	}
 }
+
+func TestMeasureDifferenceCountsSecondCopies(t *testing.T) {
+	f := newFleet(t, memory.New(), 3)
+	root := f.flushOneRange(1, 3000)[0]
+	var verified Verification
+	require.NoError(t, f.store.VerifyRange(t.Context(), f.updates[0].Range, root, &verified))
+	var expectedBytes uint64
+	for _, sizeBytes := range verified.ReachableBytes {
+		expectedBytes += uint64(sizeBytes)
+	}
+	cost, err := f.store.MeasureDifference(t.Context(), root, nil)
+	require.NoError(t, err)
+	require.Equal(t, expectedBytes, cost.SizeBytes)
+}

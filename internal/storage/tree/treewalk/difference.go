@@ -190,7 +190,7 @@ func SelectOverlapping(entries []treeformat.Entry, first, last int64) []treeform
 func (s *Walker) MeasureDifference(ctx context.Context, root, base []byte) (series.SnapshotCost, error) {
 	var sizeBytes atomic.Uint64
 	walk := NewDifferenceWalk(ctx, s, s, func(blob *treeformat.Pointer) error {
-		sizeBytes.Add(uint64(blob.Length))
+		sizeBytes.Add(uint64(blob.GetStoredBytes()))
 		return nil
 	})
 	walk.isQuery = true
