@@ -73,7 +73,8 @@ func (c *verifyCommand) summarizeDamage(result *client.Verification) error {
 	case result.DamageCount == 0:
 		fmt.Println("no damage found")
 	case c.DropDamaged:
-		fmt.Printf("dropped %d damaged parts\n", rangeCount)
+		// If an owner fails after its commit, the repeated request reports no location.
+		fmt.Printf("dropped %d damaged parts; any intact points of them are under salvage/range-INDEX-* in the object store\n", rangeCount)
 		remainingCount -= rangeCount
 	case rangeCount > 0:
 		advice += ", or give the data up with --range INDEX --drop-damaged"

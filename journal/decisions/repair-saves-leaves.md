@@ -46,6 +46,10 @@ A repair changes nothing outside the reported streams and intervals, so the last
 decode to other values. Blobs of deltas have checksums of their own. Every flush rewrites the deferred list, and the outdated lists share objects with the blobs, so only the blobs of the last flush lack a stream.
 Those are saved under a generated ID. An undo record can copy an old deferred write in a late flush, so flush numbers do not order these blobs, and each one is a separate candidate.
 
+**Checks on real processes.** A deferred list, an undo directory and a catalog were damaged on MinIO, and in a mixed cluster with 0.4.0. The nodes or the command were killed during the save and after it, and the owner between the two commits,
+with a takeover by 0.4.0. No expected point was missing from the files, which also outlasted garbage collection and data backups. After a kill between the commits, only the first location has the deferred writes, because
+they are collected before the second save. A repeated request can report no location at all, so the command's last line now always names `salvage/`.
+
 ## Undo after dropped deferred writes
 
 **Problem.** A repair records what an undo must omit only in the deletions that the root has. With a damaged deferred list the range could be neither replayed nor flushed, and the repair
