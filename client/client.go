@@ -52,8 +52,8 @@ type Client struct {
 	verifiedNames *verifiedNames
 	// snapshot is set in a result of OpenSnapshot, which shares all other fields.
 	snapshot series.Snapshot
-	// usesArithmeticMeans is set in a result of WithArithmeticMeans.
-	usesArithmeticMeans bool
+	// usesArithmeticMeans is set in a result of WithArithmeticMeans, and keepsFlaggedSamples in one of WithFlaggedSamples.
+	usesArithmeticMeans, keepsFlaggedSamples bool
 	// run is set in a result of WithRun, and observeConflict in one of WithConflictObserver.
 	run             *series.RunID
 	observeConflict func(series.StreamID)

@@ -54,10 +54,9 @@ func (c *Client) scanStoredExcursions(ctx context.Context, ids []series.StreamID
 func (c *Client) scanCalibratedExcursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
 ) iter.Seq2[Part[[]series.Excursion], error] {
 	return func(yield func(Part[[]series.Excursion], error) bool) {
-		search, err := quantity.NewStreamSearch(ctx, c.WithArithmeticMeans(), ids, interval, threshold)
-		var snapshotWarnings []series.Warning
-		if err == nil && c.ReadsPartialSnapshot() {
-			snapshotWarnings, err = quantity.ListMissingStatusWarnings(ctx, c.WithSnapshot(series.Snapshot{}), search.Quantities)
+		search, warnings, err := quantity.NewStreamSearch(ctx, c.WithFlaggedSamples().WithArithmeticMeans(), ids, interval, threshold)
+		if err == nil {
+			warnings, err = c.appendSnapshotWarnings(ctx, warnings, search.Quantities)
 		}
 		if err != nil {
 			yield(Part[[]series.Excursion]{}, err)
@@ -74,7 +73,7 @@ func (c *Client) scanCalibratedExcursions(ctx context.Context, ids []series.Stre
 				previousIndex = part.StreamIndex
 				part.Warnings = search.Excluded.ListWarnings(search.Quantities[part.StreamIndex])
 			}
-			part.Warnings, snapshotWarnings = slices.Concat(snapshotWarnings, part.Warnings, result.Warnings), nil
+			part.Warnings, warnings = slices.Concat(warnings, part.Warnings, result.Warnings), nil
 			if !yield(part, nil) {
 				return
 			}

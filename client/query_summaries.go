@@ -18,6 +18,7 @@ const MaxReportedGaps = pb.MaxReportedGaps
 // point. Windows are anchored at interval.Start, and the last one is cut at
 // interval.End. series.Interval.AlignWindows returns the fastest arguments.
 //
+// Samples with a bad status word are omitted, unless c is a result of WithFlaggedSamples.
 // A window of an angle that spans more than half a turn has the circular mean and standard
 // deviation, which are NaN if such windows have millions of points. See docs/quantities.md.
 func (c *Client) Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error) {
@@ -35,7 +36,11 @@ func (c *Client) WindowsMany(ctx context.Context, ids []series.StreamID, interva
 
 // ScanWindows yields the result of WindowsMany in order, in bounded memory. A
 // part may be empty. If the result is incomplete, the last element is an error.
+// The warnings of the parts count the omitted samples.
 func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[Part[[]series.Window], error] {
+	if !c.keepsFlaggedSamples {
+		return c.scanFilteredWindows(ctx, ids, interval, width)
+	}
 	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Windows_{Windows: &pb.QueryRequest_Windows{
 		Width: int64(width), UsesArithmeticMeans: c.usesArithmeticMeans,
 	}}}
@@ -64,7 +69,8 @@ func (c *Client) WithArithmeticMeans() *Client {
 }
 
 // Completeness compares each of ids with a nominal rate in points per second.
-// A report counts every gap, and lists the first maxGaps.
+// A report counts every gap, and lists the first maxGaps. It counts samples with a bad
+// status word in Flagged instead of Received, unless c is a result of WithFlaggedSamples.
 func (c *Client) Completeness(ctx context.Context, ids []series.StreamID, interval series.Interval, rate float64, maxGaps int) ([]series.CompletenessReport, error) {
 	if maxGaps < 0 || maxGaps > MaxReportedGaps/max(len(ids), 1) {
 		return nil, series.Errorf(series.CodeTooLarge, "%d gaps for each of %d streams: expected 0 to %d in total", maxGaps, len(ids), MaxReportedGaps)
@@ -77,6 +83,9 @@ func (c *Client) Completeness(ctx context.Context, ids []series.StreamID, interv
 	reports := make([]series.CompletenessReport, len(ids))
 	for index, page := range pages {
 		reports[index] = page.Completeness.ToSeries()
+	}
+	if err := c.subtractFlagged(ctx, ids, interval, reports); err != nil {
+		return nil, err
 	}
 	return reports, nil
 }
@@ -114,6 +123,18 @@ func (c *Client) Earliest(ctx context.Context, ids []series.StreamID) ([]*series
 // Latest returns the last point of each of ids, or nil if it has none.
 func (c *Client) Latest(ctx context.Context, ids []series.StreamID) ([]*series.Point, error) {
 	return c.Nearest(ctx, ids, series.EndOfTime, series.Backward)
+}
+
+// Ends returns the time after the last point of each of ids, or series.MinTime if it has none. It is faster than Latest, because it needs no values.
+func (c *Client) Ends(ctx context.Context, ids []series.StreamID) ([]int64, error) {
+	points, err := c.fetchNearest(ctx, ids, &pb.QueryRequest_Nearest{Time: series.EndOfTime, Direction: pb.QueryRequest_Nearest_DIRECTION_BACKWARD, IgnoresValue: true})
+	ends := slices.Repeat([]int64{series.MinTime}, len(points))
+	for index, point := range points {
+		if point != nil {
+			ends[index] = point.Time + 1
+		}
+	}
+	return ends, err
 }
 
 // Extent returns the smallest interval that holds all points of ids, or false if

@@ -32,6 +32,8 @@ func (i Interval) AlignWindows(maxCount int) (Interval, time.Duration) {
 type CompletenessReport struct {
 	Completeness
 	Gaps []Gap
+	// Flagged counts the samples with a bad status word. They are not in Received or NonFinite, and are no gap.
+	Flagged uint64
 }
 
 // StreamFilter selects the streams that satisfy all of its fields. The zero

@@ -159,7 +159,7 @@ func (f *deviceFleet) waitUntilStored(connection *client.Client) []series.Stream
 		}
 		var actual int64
 		if len(ids) > 0 {
-			windows, err := connection.WindowsMany(f.t.Context(), ids, series.Interval{Start: 0, End: 1 << 62}, 1<<62)
+			windows, err := connection.WithFlaggedSamples().WindowsMany(f.t.Context(), ids, series.Interval{Start: 0, End: 1 << 62}, 1<<62)
 			f.requireNoError(err)
 			for _, streamWindows := range windows {
 				for _, window := range streamWindows {

@@ -30,7 +30,7 @@ type dataset struct {
 	reader     quantity.Reader
 	// pointSource reads the points if quantities is nil.
 	pointSource *client.Client
-	// excluded is set by beginScan.
+	// excluded is set by checkScan.
 	excluded quantity.ExcludedCounts
 }
 
@@ -47,11 +47,20 @@ func (r *Request) isSearch() bool { return r.hasAnyParameter("above", "below") }
 // isAnalysis reports whether the query derives its result from the values, instead of reading or summarizing stored ones.
 func (r *Request) isAnalysis() bool { return r.isSearch() || r.hasAnyParameter("quantity", "rate") }
 
-// beginScan is reserveScan for a dataset. It also adds the warnings about what the result omits.
+// beginScan is reserveScan and checkScan.
 func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context, error) {
+	ctx, err := r.reserveScan(ctx, data.streams)
+	if err != nil {
+		return ctx, err
+	}
+	return ctx, r.checkScan(ctx, data)
+}
+
+// checkScan must precede the output. It adds the warnings about what the result omits.
+func (r *Request) checkScan(ctx context.Context, data *dataset) error {
 	if err := r.Client.CheckCoverage(data.interval); err != nil {
 		if r.isSearch() {
-			return ctx, err
+			return err
 		}
 		r.addWarning(series.Warning{Code: series.WarningPartialSnapshot, Message: series.AsError(err).Message})
 	}
@@ -60,14 +69,10 @@ func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context
 		r.expectLateWarnings()
 	}
 	r.watchConflicts(data.listInputIDs(), cmp.Or(data.widenedInterval, data.interval))
-	ctx, err := r.reserveScan(ctx, data.streams)
-	if err == nil {
-		err = r.checkAngleUnits(ctx, data)
+	if err := r.checkAngleUnits(ctx, data); err != nil || data.reader.StatusMask == 0 {
+		return err
 	}
-	if err != nil || data.reader.StatusMask == 0 {
-		return ctx, err
-	}
-	return ctx, r.countExcluded(ctx, data)
+	return r.countExcluded(ctx, data)
 }
 
 // selectDataset is selectData for the queries that accept quantities.

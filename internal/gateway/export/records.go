@@ -66,7 +66,7 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 		return err
 	}
 	r.conflicts.isObserved.Clear() // The check of the unit can have read other points.
-	ids := series.ListIDs(streams)
+	ids, catalog := series.ListIDs(streams), r.prefetchStatuses(ctx, streams)
 	points, err := r.Client.Nearest(ctx, ids, timestamp, direction)
 	if err == nil {
 		err = r.warnOfConflicts(ctx, r.conflicts.selectObserved(ids))
@@ -74,7 +74,7 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	if err != nil {
 		return err
 	}
-	isExcluded, err := r.findExcludedPoints(ctx, streams, points)
+	isExcluded, err := r.findExcludedPoints(ctx, catalog, streams, points)
 	if err != nil {
 		return err
 	}
@@ -134,16 +134,17 @@ func (r *Request) writeCompleteness(ctx context.Context) error {
 		return err
 	}
 	r.watchConflicts(ids, interval)
+	catalog := r.prefetchStatuses(ctx, streams)
 	reports, err := r.Client.Completeness(ctx, ids, interval, rate, maxGaps)
 	if err != nil {
 		return err
 	}
-	flagged, err := r.countFlaggedSamples(ctx, streams, interval)
+	hasStatus, err := r.subtractFlagged(ctx, catalog, streams, interval, reports)
 	if err != nil {
 		return err
 	}
 	fields := []string{"name", "expected", "received", "non_finite", "gap_count"}
-	if flagged != nil {
+	if hasStatus {
 		fields = append(fields, "flagged")
 	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: fields, ChildName: "gap", ChildFields: []string{"start", "end", "missing"}})
@@ -152,13 +153,8 @@ func (r *Request) writeCompleteness(ctx context.Context) error {
 		for _, gap := range report.Gaps {
 			gaps = append(gaps, table.Record{table.Time(gap.Start), table.Time(gap.End), gap.Missing})
 		}
-		record := table.Record{streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount}
-		if flagged != nil { // Points can arrive between the requests.
-			count := min(flagged[index].total, report.Received)
-			record[2], record[3] = report.Received-count, report.NonFinite-min(flagged[index].nonFinite, report.NonFinite)
-			record = append(record, count)
-		}
-		if err := writer.Write(record, gaps...); err != nil {
+		record := table.Record{streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount, report.Flagged}
+		if err := writer.Write(record[:len(fields)], gaps...); err != nil {
 			return err
 		}
 	}

@@ -94,9 +94,12 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 	if value := request.Parameters.Get("time_format"); value != "" && value != "ns" && value != "rfc3339" {
 		return invalidf("time_format=%.32q, expected ns or rfc3339", value)
 	}
+	ctx, cancel := context.WithCancel(ctx) // This ends the scans that have read ahead.
+	defer cancel()
 	running := *request
+	running.Client = request.Client.WithFlaggedSamples() // The parameters decide which samples are omitted.
 	if request.Parameters.Has("snapshot") {
-		view, err := request.Client.OpenSnapshot(ctx, request.Parameters.Get("snapshot"))
+		view, err := running.Client.OpenSnapshot(ctx, request.Parameters.Get("snapshot"))
 		if err != nil {
 			return err
 		}

@@ -5,10 +5,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
+)
+
+// A query that does not require status streams looks for them for up to statusLookupTimeout, which covers a takeover,
+// and statusLookupTimeoutPerStream for each stream.
+const (
+	statusLookupTimeout          = 10 * time.Second
+	statusLookupTimeoutPerStream = time.Millisecond
 )
 
 // parseStatusMask returns the bits that exclude a sample. By default, an analysis omits bad samples. Other queries call findDefaultStatuses.
@@ -34,7 +42,7 @@ func (r *Request) keepsFlaggedSamples() bool {
 }
 
 // countExcluded adds a warning for each status stream that excludes samples or that a snapshot lacks, and sets data.excluded.
-func (r *Request) countExcluded(ctx context.Context, data *dataset) (err error) {
+func (r *Request) countExcluded(ctx context.Context, data *dataset) error {
 	if r.Client.ReadsPartialSnapshot() {
 		warnings, err := quantity.ListMissingStatusWarnings(ctx, r.Client.WithSnapshot(series.Snapshot{}), data.quantities)
 		if err != nil {
@@ -45,14 +53,18 @@ func (r *Request) countExcluded(ctx context.Context, data *dataset) (err error) 
 		}
 	}
 	interval := cmp.Or(data.widenedInterval, data.interval)
-	if data.excluded, err = data.reader.CountExcluded(ctx, data.quantities, interval); err == nil {
-		err = data.reader.WaitForStatusWords(ctx, data.quantities, interval, data.excluded)
+	lagWarnings, err := data.reader.WaitForStatusWords(ctx, data.quantities, interval)
+	if err == nil {
+		data.excluded, err = data.reader.CountExcluded(ctx, data.quantities, interval)
 	}
 	if r.keepsFlaggedSamples() { // Only count_flagged needs the counts.
 		return err
 	}
 	for _, warning := range data.excluded.ListWarnings(data.quantities...) {
 		warning.Message += "; exclude_status=none keeps them"
+		r.addWarning(warning)
+	}
+	for _, warning := range lagWarnings {
 		r.addWarning(warning)
 	}
 	return err
@@ -73,28 +85,39 @@ func (r *Request) describeStreams(ctx context.Context, source quantity.Source, s
 	return streams, err
 }
 
+// prefetchStatuses starts the lookup of the status streams of streams, and returns the catalog for findDefaultStatuses.
+func (r *Request) prefetchStatuses(ctx context.Context, streams []series.Stream) quantity.Catalog {
+	if r.keepsFlaggedSamples() && !r.Parameters.Has("count_flagged") {
+		return r.Client
+	}
+	return quantity.PrefetchStatusStreams(ctx, r.Client, streams)
+}
+
 // findDefaultStatuses returns streams with their status streams, and a reader that excludes bad samples. Where an analysis
 // would refuse a stream whose status in interval is uncertain, it adds a warning, so that every stream stays readable.
-func (r *Request) findDefaultStatuses(ctx context.Context, streams []series.Stream, interval series.Interval) (dataset, error) {
+func (r *Request) findDefaultStatuses(ctx context.Context, catalog quantity.Catalog, streams []series.Stream, interval series.Interval) (dataset, error) {
 	mask, err := r.parseStatusMask()
 	if err != nil {
 		return dataset{}, err
 	}
 	data := dataset{streams: streams, interval: interval}
 	data.reader = quantity.Reader{Source: r.Client.WithArithmeticMeans(), StatusMask: cmp.Or(mask, quantity.BadStatusMask)}
-	catalog := quantity.PrefetchStatusStreams(ctx, r.Client, streams)
 	described, err := r.describeStreams(ctx, catalog, streams)
 	for _, stream := range described {
 		data.quantities = append(data.quantities, quantity.FromStream(stream))
 	}
 	var warnings, parentWarnings []series.Warning
-	if err == nil {
-		warnings, err = quantity.FindOptionalStatusStreams(ctx, catalog, data.quantities)
+	hasTimedOut := false
+	if err == nil { // The possible names belong to ranges that the query may not need.
+		lookupContext, cancel := context.WithTimeout(ctx, statusLookupTimeout+time.Duration(len(streams))*statusLookupTimeoutPerStream)
+		defer cancel()
+		warnings, err = quantity.FindOptionalStatusStreams(lookupContext, catalog, data.quantities)
+		hasTimedOut = err != nil && lookupContext.Err() != nil && ctx.Err() == nil
 	}
 	if err == nil {
 		parentWarnings, err = data.reader.DismissParentStatuses(ctx, data.quantities, interval)
 	}
-	if series.HasCode(err, series.CodeDataLoss) || series.HasCode(err, series.CodeInvalid) {
+	if hasTimedOut || series.HasCode(err, series.CodeDataLoss) || series.HasCode(err, series.CodeInvalid) {
 		message := "the result may include flagged samples, because its status streams are unknown: " + series.AsError(err).Message
 		warnings, err = []series.Warning{{Code: series.WarningFlaggedSamples, Message: message}}, nil
 		for index, stream := range described {
@@ -109,7 +132,7 @@ func (r *Request) findDefaultStatuses(ctx context.Context, streams []series.Stre
 
 // reportIncludedFlags adds a warning for each status stream that flags samples of a result with stored points.
 func (r *Request) reportIncludedFlags(ctx context.Context, streams []series.Stream, interval series.Interval) error {
-	data, err := r.findDefaultStatuses(ctx, streams, interval)
+	data, err := r.findDefaultStatuses(ctx, r.prefetchStatuses(ctx, streams), streams, interval)
 	if err != nil {
 		return err
 	}
@@ -123,7 +146,7 @@ func (r *Request) reportIncludedFlags(ctx context.Context, streams []series.Stre
 }
 
 // findExcludedPoints reports by index whether a status word flags each of points. The result is nil if no stream has a status stream.
-func (r *Request) findExcludedPoints(ctx context.Context, streams []series.Stream, points []*series.Point) (map[int]bool, error) {
+func (r *Request) findExcludedPoints(ctx context.Context, catalog quantity.Catalog, streams []series.Stream, points []*series.Point) (map[int]bool, error) {
 	if r.keepsFlaggedSamples() {
 		return nil, nil
 	}
@@ -134,7 +157,7 @@ func (r *Request) findExcludedPoints(ctx context.Context, streams []series.Strea
 		}
 	}
 	interval.Start = min(interval.Start, interval.End)
-	data, err := r.findDefaultStatuses(ctx, streams, interval)
+	data, err := r.findDefaultStatuses(ctx, catalog, streams, interval)
 	if err != nil || !slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasStatusStream) {
 		return nil, err
 	}
@@ -148,33 +171,19 @@ func (r *Request) findExcludedPoints(ctx context.Context, streams []series.Strea
 	return isExcluded, err
 }
 
-// flaggedCount has the samples of a stream that a status word flags.
-type flaggedCount struct{ total, nonFinite uint64 }
-
-// countFlaggedSamples returns one element for each of streams, or nil if none has a status stream.
-func (r *Request) countFlaggedSamples(ctx context.Context, streams []series.Stream, interval series.Interval) ([]flaggedCount, error) {
+// subtractFlagged sets the field Flagged of the reports of streams, and reports whether one of those has a status stream.
+func (r *Request) subtractFlagged(ctx context.Context, catalog quantity.Catalog, streams []series.Stream, interval series.Interval,
+	reports []series.CompletenessReport,
+) (hasStatus bool, _ error) {
 	if r.keepsFlaggedSamples() {
-		return nil, nil
+		return false, nil
 	}
-	data, err := r.findDefaultStatuses(ctx, streams, interval)
+	data, err := r.findDefaultStatuses(ctx, catalog, streams, interval)
 	if err != nil || !slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasStatusStream) {
-		return nil, err
+		return false, err
 	}
 	if err := r.countExcluded(ctx, &data); err != nil {
-		return nil, err
+		return false, err
 	}
-	counts := make([]flaggedCount, len(streams))
-	if len(data.excluded.ListWarnings(data.quantities...)) == 0 {
-		return counts, nil
-	}
-	for part, err := range r.scanSummaries(ctx, data, quantity.CoverInterval(interval), quantity.MeanArithmetic) {
-		if err != nil {
-			return nil, err
-		}
-		for _, window := range part.Data {
-			counts[part.StreamIndex].total += window.ExcludedCount
-			counts[part.StreamIndex].nonFinite += window.Stored.NonFinite - min(window.NonFinite, window.Stored.NonFinite)
-		}
-	}
-	return counts, nil
+	return true, data.reader.SubtractFlagged(ctx, r.Client.WithArithmeticMeans().ScanWindows, data.quantities, data.excluded, interval, reports)
 }

@@ -112,10 +112,15 @@ func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
 	}
 	interval, width, err := r.chooseWindows(ctx, ids, data.interval)
 	if err == nil {
-		data, err = r.prepareWindows(ctx, data, interval)
+		ctx, err = r.reserveScan(ctx, data.streams)
 	}
-	if err == nil {
-		ctx, err = r.beginScan(ctx, &data)
+	if err != nil {
+		return streamTables{}, err
+	}
+	grid := quantity.WindowGrid{Interval: interval, Width: width}
+	summaries := r.startSummaries(ctx, data, grid, mean)
+	if data, err = r.prepareWindows(ctx, data, interval); err == nil {
+		err = r.checkScan(ctx, &data)
 	}
 	if err != nil {
 		return streamTables{}, err
@@ -128,7 +133,7 @@ func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
 		schema.WindowWidth = int64(width)
 	}
 	keepsFlagged := r.keepsFlaggedSamples()
-	parts := convertParts(r.scanWindows(ctx, data, quantity.WindowGrid{Interval: interval, Width: width}, mean), func(windows []quantity.FilteredWindow) series.Rows {
+	parts := convertParts(r.scanWindows(ctx, summaries, data, grid, mean), func(windows []quantity.FilteredWindow) series.Rows {
 		return toWindowRows(windows, len(schema.Columns), keepsFlagged)
 	})
 	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil

@@ -44,7 +44,7 @@ func (r *Request) prepareWindows(ctx context.Context, data dataset, interval ser
 	case r.isAnalysis() || data.reader.StatusMask != 0:
 		return data, nil
 	case !r.Parameters.Has("exclude_status") || r.Parameters.Has("count_flagged"):
-		found, err := r.findDefaultStatuses(ctx, data.streams, interval)
+		found, err := r.findDefaultStatuses(ctx, r.prefetchStatuses(ctx, data.streams), data.streams, interval)
 		data.quantities, data.reader = found.quantities, found.reader
 		return data, err
 	case data.quantities == nil:
@@ -66,62 +66,31 @@ func ignoreDamagedMetadata(err error) error {
 	return err
 }
 
-func (r *Request) scanWindows(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
+// startSummaries returns the source of the owners' windows for scanWindows, or nil if the query reads points.
+func (r *Request) startSummaries(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) quantity.WindowScanner {
 	if !r.summarizesStoredPoints() {
+		return nil
+	}
+	source := r.Client
+	if mean == quantity.MeanArithmetic {
+		source = source.WithArithmeticMeans()
+	}
+	return quantity.StartScan(ctx, source.ScanWindows, series.ListIDs(data.streams), grid)
+}
+
+func (r *Request) scanWindows(ctx context.Context, summaries quantity.WindowScanner, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
+	if summaries == nil {
 		parts := quantity.PrefetchScans(ctx, len(data.quantities), func(ctx context.Context, index int) iter.Seq2[[]series.Window, error] {
 			return data.reader.ScanWindows(ctx, data.quantities[index], grid, mean)
 		})
 		return convertParts(appendWarnings(r, data, parts), quantity.KeepWindows)
 	}
-	parts := r.scanSummaries(ctx, data, grid, mean)
+	parts := data.reader.ScanSummaries(ctx, summaries, data.quantities, data.excluded, grid, mean)
 	if mean == quantity.MeanArithmetic || !slices.ContainsFunc(data.quantities, func(q *quantity.Quantity) bool { return quantity.IsAngle(q.Stream) }) {
 		return parts
 	}
 	r.expectLateWarnings()
 	return r.reportOmittedMeans(data.streams, parts)
-}
-
-// scanSummaries yields the windows of stored streams. Consecutive streams without excluded samples share their requests.
-func (r *Request) scanSummaries(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
-	source, ids := r.Client, series.ListIDs(data.streams)
-	if mean == quantity.MeanArithmetic {
-		source = source.WithArithmeticMeans()
-	}
-	isFiltered := func(index int) bool { return data.excluded.GetUpperBound(data.quantities[index]) > 0 }
-	var starts []int
-	for index := range ids {
-		if index == 0 || isFiltered(index) || isFiltered(index-1) {
-			starts = append(starts, index)
-		}
-	}
-	starts = append(starts, len(ids))
-	scanGroup := func(ctx context.Context, group int) windowParts {
-		return func(yield func(client.Part[[]quantity.FilteredWindow], error) bool) {
-			start, grid := starts[group], grid
-			grid.Interval = data.quantities[start].LimitInterval(grid.Interval)
-			for part, err := range source.ScanWindows(ctx, ids[start:starts[group+1]], grid.Interval, grid.Width) {
-				result := client.Part[[]quantity.FilteredWindow]{StreamIndex: start + part.StreamIndex}
-				if err == nil && isFiltered(start) {
-					result.Data, err = data.reader.FilterWindows(ctx, data.quantities[start], grid, mean, part.Data)
-				} else {
-					result.Data = quantity.KeepWindows(part.Data)
-				}
-				if !yield(result, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-	if len(starts) == 2 {
-		return scanGroup(ctx, 0)
-	}
-	return func(yield func(client.Part[[]quantity.FilteredWindow], error) bool) {
-		for part, err := range quantity.PrefetchScans(ctx, len(starts)-1, scanGroup) {
-			if !yield(part.Data, err) {
-				return
-			}
-		}
-	}
 }
 
 // reportOmittedMeans yields parts, and then adds a warning for each of streams that has windows with points but no mean.

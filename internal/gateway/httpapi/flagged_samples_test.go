@@ -3,12 +3,15 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
@@ -16,7 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestFlaggedSamples(t *testing.T) {
@@ -76,6 +82,22 @@ func TestFlaggedSamples(t *testing.T) {
 		assert.Contains(t, s.fetchWarningHeader(t, "windows?stream=p/V A/B&width=1s"), "p/status flags samples, and may be its status stream")
 		assert.Contains(t, s.fetchWarningHeader(t, "latest?stream=tagged"), "may include flagged samples of tagged")
 	})
+	t.Run("LateStatusWord", func(t *testing.T) {
+		now := time.Now().UnixNano()
+		s.writeStream(t, "live/V", "", fmt.Sprint(now-1, ",", now), "100,0")
+		s.writeStream(t, "live/status", "", fmt.Sprint(now-1), "0")
+		assert.Contains(t, s.fetchWarningHeader(t, "windows?stream=live/V&width=1s"), "live/status has no status words for the newest ones")
+		s.writeStream(t, "live/status", "", fmt.Sprint(now), "0")
+		assert.Empty(t, s.fetchWarningHeader(t, "windows?stream=live/V&width=1s"))
+	})
+	t.Run("GoClient", func(t *testing.T) { testFlaggedSamplesInGoClient(t, s.client) })
+	t.Run("KnownIssueStoredPointsWithoutAWarning", func(t *testing.T) {
+		var err error
+		if s.fetchWarningHeader(t, "raw?stream=p/frequency") == "" {
+			err = errors.New("raw has flagged samples and no warning")
+		}
+		expectedfailure.RequireFailure(t, err, "no warning")
+	})
 	t.Run("Fleet", func(t *testing.T) { testFlaggedFleet(t, s) })
 	t.Run("FleetWithFewStatusStreams", func(t *testing.T) {
 		var streams []string
@@ -91,6 +113,58 @@ func TestFlaggedSamples(t *testing.T) {
 		assert.Equal(t, []string{"few/07/f,1,0,true", "few/key::f,1,32768,true"}, regexp.MustCompile(`.*,true`).FindAllString(reply, -1))
 	})
 	t.Run("Units", func(t *testing.T) { testUnitsOfOneStream(t, s) })
+}
+
+func testFlaggedSamplesInGoClient(t *testing.T, connection *client.Client) {
+	ids, interval := []series.StreamID{series.IDFromName("p/frequency"), series.IDFromName("q/frequency")}, series.Interval{Start: 1, End: 7}
+	windows, err := connection.Windows(t.Context(), ids[0], interval, 3)
+	require.NoError(t, err)
+	assert.Equal(t, []series.Window{{Start: 1, Count: 1, Min: 60, Mean: 60, Max: 60}, {Start: 4, Count: 2, Min: 61, Mean: 61.5, Max: 62, StdDev: 0.5}}, windows)
+	windows, err = connection.WithFlaggedSamples().Windows(t.Context(), ids[0], interval, 3)
+	require.NoError(t, err)
+	assert.EqualValues(t, 30, windows[0].Mean)
+
+	var warnings []series.Warning
+	windowCounts := make([]int, len(ids))
+	for part, err := range connection.ScanWindows(t.Context(), ids, interval, 1) {
+		require.NoError(t, err)
+		warnings = append(warnings, part.Warnings...)
+		windowCounts[part.StreamIndex] += len(part.Data)
+	}
+	assert.Equal(t, []int{3, 2}, windowCounts)
+	require.Len(t, warnings, 1)
+	assert.EqualValues(t, 3, warnings[0].Count)
+
+	reports, err := connection.Completeness(t.Context(), ids, interval, 1e9, 0)
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{3, 3, 0, 2, 0}, []uint64{reports[0].Received, reports[0].Flagged, reports[0].NonFinite, reports[1].Received, reports[1].Flagged})
+
+	for _, name := range []string{"p/V A/B", "tagged"} {
+		_, err = connection.Windows(t.Context(), series.IDFromName(name), interval, 1)
+		assert.ErrorContains(t, err, "status_stream")
+	}
+}
+
+func TestStatusLookupInUnavailableRanges(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 2})
+	const streamCount = 32
+	for index := range streamCount {
+		s.writeStream(t, fmt.Sprintf("%d/f", index), "", "1", "60")
+	}
+	for _, coordinator := range s.cluster.Processes(localcluster.RoleCoordinator) { // This prevents a takeover.
+		require.NoError(t, s.cluster.Kill(coordinator.Name))
+	}
+	require.NoError(t, s.cluster.Kill(localcluster.NodeName(1)))
+	for index := range streamCount {
+		name := fmt.Sprintf("%d/f", index)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := s.client.Raw(ctx, series.IDFromName(name), series.AllTime)
+		if cancel(); err == nil {
+			assert.Contains(t, s.fetchWarningHeader(t, "windows?width=1s&stream="+name), "its status streams are unknown")
+			return
+		}
+	}
+	t.Fatalf("none of %d streams is readable", streamCount)
 }
 
 // testFlaggedFleet has more frequencies and status streams together than a join can select.

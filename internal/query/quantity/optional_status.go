@@ -31,38 +31,43 @@ type Catalog interface {
 // prefetchedCatalog answers Describe from the result of an earlier call where it can.
 type prefetchedCatalog struct {
 	Catalog
-	streams map[series.StreamID]*series.Stream
+	// streams is complete when isFetched is closed.
+	streams   map[series.StreamID]*series.Stream
+	isFetched chan struct{}
 }
 
-// PrefetchStatusStreams returns a catalog that has described a few streams and their likely status streams in one round trip.
-// Their tags, the status streams beside them and those above them would otherwise take one each.
+// PrefetchStatusStreams returns a catalog that describes a few streams and their likely status streams in one round trip, which starts
+// in the background. Their tags, the status streams beside them and those above them would otherwise take one each.
 func PrefetchStatusStreams(ctx context.Context, catalog Catalog, streams []series.Stream) Catalog {
 	if len(streams) >= minListedCount {
 		return catalog
 	}
-	prefetched := prefetchedCatalog{catalog, map[series.StreamID]*series.Stream{}}
+	isListed := map[series.StreamID]bool{}
 	for _, stream := range streams {
-		prefetched.streams[stream.ID] = nil
+		isListed[stream.ID] = true
 		if stream.Name != stream.ID.String() {
 			for _, name := range slices.Concat(listStatusNames(stream), listParentStatusNames(stream)) {
-				prefetched.streams[catalog.ResolveName(name).ID] = nil
+				isListed[catalog.ResolveName(name).ID] = true
 			}
 		}
 	}
-	ids := slices.Collect(maps.Keys(prefetched.streams))
-	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
-	defer cancel()
-	described, err := catalog.Describe(ctx, ids)
-	if err != nil { // The query may not need the stream that failed.
-		return catalog
-	}
-	for index, id := range ids {
-		prefetched.streams[id] = described[index]
-	}
+	prefetched := prefetchedCatalog{catalog, map[series.StreamID]*series.Stream{}, make(chan struct{})}
+	go func() {
+		defer close(prefetched.isFetched)
+		ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
+		defer cancel()
+		ids := slices.Collect(maps.Keys(isListed))
+		if described, err := catalog.Describe(ctx, ids); err == nil { // The query may not need a stream that fails.
+			for index, id := range ids {
+				prefetched.streams[id] = described[index]
+			}
+		}
+	}()
 	return prefetched
 }
 
 func (c prefetchedCatalog) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	<-c.isFetched
 	streams := make([]*series.Stream, len(ids))
 	for index, id := range ids {
 		var isKnown bool

@@ -23,7 +23,7 @@ type Source interface {
 	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]
 	Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error)
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)
-	Latest(context.Context, []series.StreamID) ([]*series.Point, error)
+	Ends(context.Context, []series.StreamID) ([]int64, error)
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)
 	// ScanExcursions is called only with series.Threshold.UsesStoredValues.
 	ScanExcursions(context.Context, []series.StreamID, series.Interval, series.Threshold) iter.Seq2[series.Part[[]series.Excursion], error]

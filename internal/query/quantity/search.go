@@ -46,10 +46,10 @@ type SearchResult struct {
 
 // NewStreamSearch returns the default search of ids, which calibrates their values and excludes samples with a bad status word.
 func NewStreamSearch(ctx context.Context, source Source, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
-) (*Search, error) {
+) (*Search, []series.Warning, error) {
 	streams, err := source.Describe(ctx, ids)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	quantities := make([]*Quantity, len(ids))
 	for index, stream := range streams {
@@ -57,18 +57,19 @@ func NewStreamSearch(ctx context.Context, source Source, ids []series.StreamID, 
 			stream = &series.Stream{ID: ids[index], Name: ids[index].String()}
 		}
 		if quantities[index], err = CalibrateStream(ctx, source, *stream); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if err := FindStatusStreams(ctx, source, quantities, false); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reader := Reader{Source: source, StatusMask: BadStatusMask}
-	excluded, err := reader.CountExcluded(ctx, quantities, interval)
-	if err == nil {
-		err = reader.WaitForStatusWords(ctx, quantities, interval, excluded)
+	warnings, err := reader.WaitForStatusWords(ctx, quantities, interval)
+	if err != nil {
+		return nil, nil, err
 	}
-	return &Search{Reader: reader, Quantities: quantities, Interval: interval, Threshold: threshold, Excluded: excluded}, err
+	excluded, err := reader.CountExcluded(ctx, quantities, interval)
+	return &Search{Reader: reader, Quantities: quantities, Interval: interval, Threshold: threshold, Excluded: excluded}, warnings, err
 }
 
 // ScanResults yields at least one part for each quantity, in order. One that cannot be searched has a warning.

@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,58 +18,72 @@ const (
 	statusPollInterval = 5 * time.Millisecond
 )
 
-// WaitForStatusWords precedes a scan of interval. A frame reaches the owners of its streams at different times, so the newest filler
-// of a flagged device could be read before its status word. The scan therefore omits the samples of such a device that are newer than
-// its latest at this call, and the call waits briefly for the words of the others.
-func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, interval series.Interval, excluded ExcludedCounts) error {
+// WaitForStatusWords precedes CountExcluded and a scan of interval. A frame reaches the owners of its streams at different times,
+// so filler could be read before its status word. The scan therefore omits the samples that arrive ahead of their words after
+// this call, and the call waits briefly for the words of the others. It returns a warning for each status stream that still lacks some.
+func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, interval series.Interval) (warnings []series.Warning, _ error) {
 	liveStart := time.Now().Add(-maxLiveAge).UnixNano()
+	if r.Resampling != nil {
+		interval = r.Resampling.addMargins(interval)
+	}
 	var inputs []*input
+	var ids []series.StreamID
 	for _, q := range quantities {
 		for _, input := range q.inputs {
-			if interval.End > liveStart && input.getColumnKey().isFiltered && excluded[input.status.ID] > 0 {
-				inputs = append(inputs, input)
+			if interval.End > liveStart && input.getColumnKey().isFiltered {
+				inputs, ids = append(inputs, input), append(ids, input.stream.ID, input.status.ID)
 			}
 		}
 	}
-	ends, err := r.fetchEnds(ctx, inputs, func(i *input) series.StreamID { return i.stream.ID })
-	if err != nil {
-		return err
+	ends := map[series.StreamID]int64{}
+	if err := r.fetchEnds(ctx, ids, ends); err != nil {
+		return nil, err
 	}
-	inputs = slices.DeleteFunc(inputs, func(i *input) bool { return ends[i.stream.ID] <= liveStart })
+	requiredEnds := map[series.StreamID]int64{} // By status stream.
 	for _, input := range inputs {
-		input.liveEnd = ends[input.stream.ID]
-	}
-	for deadline := time.Now().Add(statusTimeout); ; task.System.Sleep(ctx, statusPollInterval) {
-		ends, err := r.fetchEnds(ctx, inputs, func(i *input) series.StreamID { return i.status.ID })
-		inputs = slices.DeleteFunc(inputs, func(i *input) bool {
-			end := min(i.liveEnd, interval.End)
-			return ends[i.status.ID] >= end || ends[i.status.ID] < end-int64(maxStatusLag)
-		})
-		if err != nil || len(inputs) == 0 || !time.Now().Before(deadline) {
-			return err
+		if end := min(ends[input.stream.ID], interval.End); end > max(liveStart, interval.Start) {
+			requiredEnds[input.status.ID] = max(requiredEnds[input.status.ID], end)
 		}
 	}
+	for deadline := time.Now().Add(statusTimeout); time.Now().Before(deadline); {
+		ids = nil
+		for id, requiredEnd := range requiredEnds {
+			if ends[id] < requiredEnd && ends[id] >= requiredEnd-int64(maxStatusLag) {
+				ids = append(ids, id)
+			}
+		}
+		if len(ids) == 0 {
+			break
+		}
+		task.System.Sleep(ctx, statusPollInterval)
+		if err := r.fetchEnds(ctx, ids, ends); err != nil {
+			return nil, err
+		}
+	}
+	for _, input := range inputs {
+		input.liveEnd = max(liveStart, requiredEnds[input.status.ID], ends[input.status.ID])
+	}
+	for _, status := range listStatusStreams(&Quantity{inputs: inputs}) {
+		if requiredEnd, isLive := requiredEnds[status.ID]; isLive && ends[status.ID] < requiredEnd {
+			message := fmt.Sprintf("the result may include flagged samples: %s has no status words for the newest ones yet", status.Name)
+			warnings = append(warnings, series.Warning{Code: series.WarningFlaggedSamples, Name: status.Name, Message: message})
+		}
+	}
+	return warnings, nil
 }
 
-// fetchEnds returns the time after the latest point of the stream that selectID gives for each of inputs.
-func (r Reader) fetchEnds(ctx context.Context, inputs []*input, selectID func(*input) series.StreamID) (map[series.StreamID]int64, error) {
-	ends := map[series.StreamID]int64{}
-	var ids []series.StreamID
-	for _, input := range inputs {
-		if _, isListed := ends[selectID(input)]; !isListed {
-			ends[selectID(input)], ids = series.MinTime, append(ids, selectID(input))
-		}
-	}
+// fetchEnds stores in ends the time after the latest point of each of ids, which can repeat.
+func (r Reader) fetchEnds(ctx context.Context, ids []series.StreamID, ends map[series.StreamID]int64) error {
 	if len(ids) == 0 {
-		return ends, nil
+		return nil
 	}
-	points, err := r.Source.Latest(ctx, ids)
-	for index, point := range points {
-		if point != nil {
-			ends[ids[index]] = point.Time + 1
-		}
+	slices.SortFunc(ids, func(left, right series.StreamID) int { return slices.Compare(left[:], right[:]) })
+	ids = slices.Compact(ids)
+	fetched, err := r.Source.Ends(ctx, ids)
+	for index, end := range fetched {
+		ends[ids[index]] = end
 	}
-	return ends, err
+	return err
 }
 
 // LimitInterval returns the part of interval that a scan of a stored stream covers after WaitForStatusWords.

@@ -18,12 +18,14 @@ type laggingSource struct {
 	statusTime *int64
 }
 
-func (s laggingSource) Latest(_ context.Context, ids []series.StreamID) ([]*series.Point, error) {
-	if ids[0] != series.IDFromName("status") {
-		return []*series.Point{{Time: s.sampleTime}}, nil
-	}
+func (s laggingSource) Ends(_ context.Context, ids []series.StreamID) (ends []int64, _ error) {
 	*s.statusTime += int64(time.Millisecond)
-	return []*series.Point{{Time: *s.statusTime}}, nil
+	for _, id := range ids {
+		if ends = append(ends, s.sampleTime+1); id == series.IDFromName("status") {
+			ends[len(ends)-1] = *s.statusTime + 1
+		}
+	}
+	return ends, nil
 }
 
 func TestLiveScanWaitsForStatusWords(t *testing.T) {
@@ -32,11 +34,14 @@ func TestLiveScanWaitsForStatusWords(t *testing.T) {
 			start := time.Now()
 			now := start.UnixNano()
 			source := laggingSource{newEmptySource(10), now, new(now - int64(lag))}
-			source.addStream("V", nil, map[int64]float64{now - 1: 0, now: 60, now + 1: 0}) // The last sample arrives during the query.
-			status := source.addStream("status", nil, map[int64]float64{now - 1: 0x8000, now: 0})
+			// The first filler arrives during the query, before any flagged word.
+			source.addStream("V", nil, map[int64]float64{now: 60, now + 1: 0})
+			source.addStream("status", nil, map[int64]float64{now: 0})
 			reader, q := Reader{Source: source, StatusMask: BadStatusMask}, parseQuantity(t, source, `"V"`)
-			require.NoError(t, reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.AllTime, ExcludedCounts{status.ID: 1}))
+			warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.AllTime)
+			require.NoError(t, err)
 			require.Equal(t, expectedWait, time.Since(start), "lag=%v", lag)
+			require.Equal(t, lag > statusTimeout, len(warnings) == 1, "lag=%v", lag)
 			require.Equal(t, now+1, q.LimitInterval(series.AllTime).End)
 			require.Equal(t, []float64{60}, collectColumns(t, reader, series.AllTime, q)[0].Values)
 		})

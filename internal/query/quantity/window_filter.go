@@ -16,8 +16,6 @@ import (
 const (
 	// maxScannedPoints is the size of a window up to which reading its points is faster than dividing it.
 	maxScannedPoints = 32 << 10
-	// From minMatchedPoints, equal counts of samples and of status words in a window are taken to mean equal times.
-	minMatchedPoints = 64
 	// maxStatusWindowRatio bounds the summaries of a status stream for each window of a sparser stream.
 	maxStatusWindowRatio = 4
 )
@@ -96,10 +94,8 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		if len(statuses) == 0 || statuses[0].Start > statusStart {
 			continue
 		}
-		switch excludesAny, excludesAll := f.reader.classifyStatuses(statuses[0]); {
-		case !excludesAny:
-		case excludesAll && statusGrid.Width == grid.Width && countPoints(statuses[0]) == countPoints(*window) && countPoints(*window) >= minMatchedPoints:
-			*window = newEmptyWindow(window.Start)
+		switch {
+		case !f.reader.mayExclude(statuses[0]):
 		case countPoints(*window) <= maxScannedPoints:
 			scanned = append(scanned, window)
 		default:
@@ -112,22 +108,19 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 	return results, group.Wait()
 }
 
-// classifyStatuses reports whether some of the status words that window summarizes can be excluded, and whether all are.
+// mayExclude reports whether some of the status words that window summarizes can be excluded.
 // It assumes that the words between two integers are integers.
-func (r Reader) classifyStatuses(window series.Window) (excludesAny, excludesAll bool) {
-	if window.Count == 0 {
-		return true, true
-	}
+func (r Reader) mayExclude(window series.Window) bool {
 	width := r.getBandWidth()
-	if !isStatusWord(window.Min) || !isStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
-		return true, window.Min == window.Max
+	if window.NonFinite > 0 || !isStatusWord(window.Min) || !isStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
+		return true
 	}
-	excludesAny, excludesAll = window.NonFinite > 0, true
 	for word := math.Floor(window.Min/width) * width; word <= window.Max; word += width {
-		excludesAny = excludesAny || isExcluded(word, r.StatusMask)
-		excludesAll = excludesAll && isExcluded(word, r.StatusMask)
+		if isExcluded(word, r.StatusMask) {
+			return true
+		}
 	}
-	return excludesAny, excludesAll
+	return false
 }
 
 // scanWindows replaces each of windows, which are in time order, by the statistics of its points.

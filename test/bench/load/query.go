@@ -110,7 +110,7 @@ func (l *Load) checkQuery(ctx context.Context, stream *check.Stream, frames chec
 	if width == 0 {
 		points, err = l.client.Raw(ctx, stream.Stream.ID, interval)
 	} else {
-		windows, err = l.client.WithArithmeticMeans().Windows(ctx, stream.Stream.ID, interval, width)
+		windows, err = l.client.WithFlaggedSamples().WithArithmeticMeans().Windows(ctx, stream.Stream.ID, interval, width)
 	}
 	completedAt = time.Now()
 	if err != nil && !series.HasCode(err, series.CodeNotFound) {

@@ -62,7 +62,7 @@ func (r *Recorder) readWithClient(ctx context.Context, read *history.Read) error
 		if id := series.IDFromName(read.Stream); read.Width == 0 {
 			read.Points, err = r.connection.Raw(ctx, id, read.Interval)
 		} else {
-			read.Windows, err = r.connection.Windows(ctx, id, read.Interval, read.Width)
+			read.Windows, err = r.connection.WithFlaggedSamples().Windows(ctx, id, read.Interval, read.Width)
 		}
 		return err
 	})
