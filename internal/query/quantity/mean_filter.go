@@ -20,7 +20,7 @@ const (
 type meanFilter struct {
 	rate     Rate
 	fullTurn float64
-	// isAngle includes unwrapped angles. With isAuto, the filter leaves some rows to interpolation.
+	// isAngle includes unwrapped angles. With isAuto, the filter leaves some rows to interpolation, and centers the means of angles.
 	isAngle, isAuto bool
 	emit            func(series.Point)
 	// sums has the rows of the latest sample.
@@ -34,33 +34,46 @@ type meanSum struct {
 	angles unwrapper
 	// total is the sum of the differences from the first sample, times sumScale. lowest and highest are the extreme samples.
 	weight, first, total, lowest, highest float64
+	// The offset of a sample is its time minus that of the row, in seconds. These are the weighted sums for a least-squares line.
+	offsetTotal, squareTotal, productTotal float64
+	firstOffset, lastOffset                float64
 	// containsGap says that a gap is between two of the samples, and touchesGap that one is next to any of them.
 	containsGap, touchesGap bool
 }
 
-func (s *meanSum) addValue(weight, value float64) {
-	if !summary.IsFinite(value) { // For an angle, it is a gap.
+func (s *meanSum) addPoint(weight float64, point series.Point) {
+	if !summary.IsFinite(point.Value) { // For an angle, it is a gap.
 		s.containsGap, s.touchesGap = true, true
 		return
 	}
-	value = s.angles.unwrapAngle(value)
+	value, offset := s.angles.unwrapAngle(point.Value), float64(point.Time-s.time)*1e-9
 	if s.weight == 0 {
-		s.first, s.lowest, s.highest = value, value, value
+		s.first, s.lowest, s.highest, s.firstOffset = value, value, value, offset
 	}
-	s.lowest, s.highest = min(s.lowest, value), max(s.highest, value)
+	s.lowest, s.highest, s.lastOffset = min(s.lowest, value), max(s.highest, value), offset
+	term := weight * (value*sumScale - s.first*sumScale)
 	s.weight += weight
-	s.total += weight * (value*sumScale - s.first*sumScale)
+	s.total += term
+	s.offsetTotal += weight * offset
+	s.squareTotal += weight * offset * offset
+	s.productTotal += term * offset
 }
 
-func (s *meanSum) computeMean() float64 {
-	mean := (s.first*sumScale + s.total/s.weight) / sumScale
+// computeMean with isCentered returns the value of the least-squares line at the time of the row. That equals the mean if the
+// samples are symmetric around the row. Otherwise, as with a lost frame, the mean of a rotating angle would belong to another time.
+func (s *meanSum) computeMean(isCentered bool) float64 {
+	difference := s.total / s.weight
+	if meanOffset := s.offsetTotal / s.weight; isCentered {
+		difference -= meanOffset * (s.productTotal - meanOffset*s.total) / (s.squareTotal - meanOffset*s.offsetTotal)
+	}
+	mean := (s.first*sumScale + difference) / sumScale
 	return s.angles.rewrapAngle(min(max(mean, s.lowest), s.highest))
 }
 
 func (f *meanFilter) addSample(next *neighborhood, followsGap bool) {
 	point := next.getPoint()
 	if !followsGap && point.Time >= f.interior.Start && point.Time < f.interior.End && len(f.sums) == 1 {
-		f.sums[0].addValue(1, point.Value)
+		f.sums[0].addPoint(1, point)
 		return
 	}
 	for index := range f.sums {
@@ -77,7 +90,7 @@ func (f *meanFilter) addSample(next *neighborhood, followsGap bool) {
 		} else {
 			f.sums = append(f.sums, meanSum{time: rowTime, angles: *newUnwrapper(f.fullTurn), touchesGap: followsGap})
 		}
-		f.sums[index].addValue(1/float64(len(rowTimes)), point.Value)
+		f.sums[index].addPoint(1/float64(len(rowTimes)), point)
 	}
 	lastTime, reach := f.sums[len(f.sums)-1].time, int64(f.rate.getPeriod()/2)-maxTimeError-2
 	f.interior = series.Interval{Start: lastTime - reach, End: lastTime + reach}
@@ -112,12 +125,13 @@ func (f *meanFilter) closeRows(end int64) {
 func (f *meanFilter) emitRows(end int64) {
 	for len(f.sums) > 0 && f.sums[0].time < end {
 		switch sum := &f.sums[0]; {
-		case f.isAuto && (sum.weight < minAutoWeight || f.isAngle && sum.touchesGap): // The mean of a rotating angle would belong to another time.
+		case f.isAuto && sum.weight < minAutoWeight:
+		case f.isAuto && f.isAngle && (sum.touchesGap || sum.firstOffset > 0 || sum.lastOffset < 0): // Centering would extrapolate.
 		case f.fullTurn != 0 && sum.containsGap: // The turns during the gap are unknown.
 		case sum.weight == 0:
 			f.emit(series.Point{Time: sum.time, Value: math.NaN()})
 		default:
-			f.emit(series.Point{Time: sum.time, Value: sum.computeMean()})
+			f.emit(series.Point{Time: sum.time, Value: sum.computeMean(f.isAuto && f.isAngle)})
 		}
 		f.sums = slices.Delete(f.sums, 0, 1)
 	}

@@ -21,14 +21,19 @@ func resampleByDefinition(stored series.Points, r Resampling, fullTurn float64) 
 	for row := -1.0; len(stored.Times) > 0 && (row-1)*period < float64(stored.Times[len(stored.Times)-1]); row++ {
 		rowTime := int64(math.Round(row * period))
 		value, exists := interpolateByDefinition(stored, r, rowTime)
-		mean, weight, containsGap, touchesGap := averageByDefinition(stored, r, int64(math.Round((row-0.5)*period)), int64(math.Round((row+0.5)*period)))
+		first, last := int64(math.Round((row-0.5)*period)), int64(math.Round((row+0.5)*period))
+		mean, weight, containsGap, touchesGap := averageByDefinition(stored, r, first, last)
 		switch {
 		case r.Method == MethodLowPass:
 			value, exists = filterByDefinition(stored, r, rowTime)
 		case r.Method == MethodMean:
 			value, exists = mean, weight > 0 && (fullTurn == 0 || !containsGap)
-		case r.Method == MethodAuto && weight >= 2 && (fullTurn == 0 || !touchesGap):
+		case r.Method == MethodAuto && weight >= 2 && fullTurn == 0:
 			value, exists = mean, true
+		case r.Method == MethodAuto && weight >= 2 && !touchesGap:
+			if fitted, isInside := fitByDefinition(stored, r, first, last, rowTime); isInside {
+				value, exists = fitted, true
+			}
 		}
 		if exists {
 			rows.Times, rows.Values = append(rows.Times, rowTime), append(rows.Values, value)
@@ -67,6 +72,24 @@ func averageByDefinition(stored series.Points, r Resampling, first, last int64) 
 		mean, totalWeight = mean+weight*stored.Values[index], totalWeight+weight
 	}
 	return mean / totalWeight, totalWeight, containsGap, touchesGap
+}
+
+// fitByDefinition returns the least-squares line through the samples from first to last at rowTime, limited to their range.
+func fitByDefinition(stored series.Points, r Resampling, first, last, rowTime int64) (value float64, isInside bool) {
+	start, _ := slices.BinarySearch(stored.Times, first)
+	end, _ := slices.BinarySearch(stored.Times, last+1)
+	samples := stored.Slice(start, end)
+	average := func(compute func(offset, value float64) float64) float64 {
+		terms := series.Points{Times: samples.Times}
+		for index, sampleTime := range samples.Times {
+			terms.Values = append(terms.Values, compute(float64(sampleTime-rowTime), samples.Values[index]))
+		}
+		mean, _, _, _ := averageByDefinition(terms, r, first, last)
+		return mean
+	}
+	meanOffset, mean := average(func(x, _ float64) float64 { return x }), average(func(_, y float64) float64 { return y })
+	slope := average(func(x, y float64) float64 { return (x - meanOffset) * (y - mean) }) / average(func(x, _ float64) float64 { return (x - meanOffset) * (x - meanOffset) })
+	return min(max(mean-slope*meanOffset, slices.Min(samples.Values)), slices.Max(samples.Values)), stored.Times[start] <= rowTime && rowTime <= stored.Times[end-1]
 }
 
 // filterByDefinition shares the weights of the filter, whose response has a test of its own.

@@ -58,20 +58,25 @@ func TestLowPassKeepsLowFrequenciesAndRemovesThoseThatWouldAlias(t *testing.T) {
 	}
 }
 
-func TestALowerRateKeepsARotatingAngleExactlyAtWrapsAndGaps(t *testing.T) {
+func TestALowerRateKeepsARotatingAngleExactlyAtWrapsLostFramesAndGaps(t *testing.T) {
 	for _, lowest := range []float64{-180, 0} {
 		computeAngle := func(seconds float64) float64 { return math.Mod(101*seconds+0.01, 360) + lowest }
-		actual := resampleSignal(t, MethodAuto, "deg", 120, "6", series.AllTime, func(seconds float64) float64 {
-			if seconds > 10 && seconds < 12 {
+		actual := resampleSignal(t, MethodAuto, "deg", 120, "7", series.AllTime, func(seconds float64) float64 {
+			if seconds > 10 && seconds < 12 || int(math.Round(seconds*120))%17 == 5 {
 				return math.NaN()
 			}
 			return computeAngle(seconds)
 		})
-		require.Len(t, actual.Times, 25*6-11)
+		require.Len(t, actual.Times, 25*7-13)
 		for index, rowTime := range actual.Times {
 			require.InDelta(t, computeAngle(float64(rowTime)/1e9), actual.Values[index], 1e-6, "index=%d", index)
 		}
 	}
+}
+
+func TestAStepOfHalfATurnIsNoWrap(t *testing.T) {
+	actual := resampleSignal(t, MethodLinear, "deg", 1, "2", series.Interval{End: 2e9}, func(seconds float64) float64 { return 180*math.Mod(seconds, 2) - 60 })
+	require.Equal(t, []float64{-60, 30, 120, 30}, actual.Values)
 }
 
 func TestALowerRateKeepsTheIntegersOfARamp(t *testing.T) {
