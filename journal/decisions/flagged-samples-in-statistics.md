@@ -51,3 +51,28 @@ Those cases now use the tag `nominal`, or are refused. Requiring the tag always 
 ## Size
 
 The filter of windows, the lookup and the wait add about 480 lines to `internal/query/quantity`, and about 290 to `internal/gateway/export`.
+
+## What a review changed
+
+| Finding | Change | Cost |
+| --- | --- | --- |
+| Equal counts emptied a window although half of its samples had no word at their times | The shortcut is gone. No summary proves that two streams have equal times. | Every flagged sample is read: 4 million took 102 to 135 ms. That is an open stall for months of them. |
+| The wait depended on flagged words that were already stored, so the first filler passed. A late word passed silently. | The wait precedes the count, for every stream with a status stream, and ends in a warning | One request for the ends, which need no values. A status that is stored only on errors gives live queries that warning. |
+| An unavailable range of a possible name failed the windows of a stream without a status stream | HTTP gives up the lookup after 10 s, with a warning | None for a takeover: with a paused node, five queries took 0.3 to 0.4 s |
+| The Go client's windows and completeness included filler | They share the gateway's code. They fail where that warns of an uncertain status stream, because they return no warnings. | Below |
+
+The lookup is now concurrent with the query. These are medians in ms of 180 alternating HTTP requests for one warm stream, in three runs, with 3 nodes on 4 cores of a loaded host:
+
+| Query | 0.4.0 | Sequential lookup | Concurrent lookup |
+| --- | --- | --- | --- |
+| Up to 1,000 windows, without a status stream | 7.1, 7.2, 6.9 | 8.7, 9.3, 8.7 | 7.4, 8.1, 7.5 |
+| Up to 10 windows | 5.2, 5.8, 8.4 | 7.3, 8.2, 12.6 | 5.8, 6.8, 10.2 |
+| Up to 1,000 windows, with a status stream | 10.9, 11.0, 9.9 | 17.0, 17.2, 15.1 | 13.0, 13.2, 12.5 |
+| `latest` | 9.8, 6.8, 6.4 | 12.7, 10.8, 10.4 | 11.6, 8.8, 8.3 |
+| `raw`, which has no lookup | 8.9, 9.0, 9.1 | 6.1, 5.5, 6.1 | 6.6, 6.3, 6.5 |
+
+The Go client has only IDs, so it needs the name first. Its windows took 2.8 to 3.2 ms, and 1.7 to 1.9 ms with `WithFlaggedSamples`, which is the path of 0.4.0.
+`phasorbench` and the history recorder use that path, because they check the stored points. A cache of missing status streams was rejected, because it would be silently wrong once one is created.
+To remove the lookup, the owner of a stream must know its status stream.
+
+A join of 4,096 streams of 1,500 points, with a status stream each, raised a node's resident memory by 131 MiB, and by 83 MiB without the status streams.

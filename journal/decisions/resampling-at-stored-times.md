@@ -38,3 +38,12 @@ resampling went from 1,848 to 764 lines.
 
 Two streams of a day at 120 Hz, resampled to 50 Hz, took 3.2 to 4.0 s instead of 5.4 to 5.9 s. That compares the new default with the old filter.
 These are three alternating runs of `BenchmarkQuantities` on 4 cores of a heavily loaded host.
+
+## What a review changed
+
+The test of a rotating angle had lost its missing frames, and its rate had become a divisor of the input's. With both restored, the default was 0.38° off at 0.28 Hz from nominal:
+the mean of samples that are not symmetric around a row belongs to another time. The reference had the same definition, so it could not show that.
+`auto` now evaluates their least-squares line at the row. That equals the mean for symmetric samples, and is exact for a steady rotation. Interpolating every such row was rejected, because it would not average the noise.
+
+A step of exactly half a turn is taken as stored, which now has a test. On a cluster, `auto`, `mean`, `linear` and `previous` of a power equaled a separate NumPy reference within 4e-10 W,
+through HTTP and Python, at four pairs of rates with lost and flagged frames.

@@ -161,6 +161,14 @@ func TestStatusLookupInUnavailableRanges(t *testing.T) {
 		_, err := s.client.Raw(ctx, series.IDFromName(name), series.AllTime)
 		if cancel(); err == nil {
 			assert.Contains(t, s.fetchWarningHeader(t, "windows?width=1s&stream="+name), "its status streams are unknown")
+			t.Run("KnownIssueGoClientWaits", func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				_, err := s.client.WithFlaggedSamples().Windows(ctx, series.IDFromName(name), series.AllTime, time.Second)
+				require.NoError(t, err)
+				_, err = s.client.Windows(ctx, series.IDFromName(name), series.AllTime, time.Second)
+				expectedfailure.RequireFailure(t, err, "find the flagged samples")
+			})
 			return
 		}
 	}

@@ -75,6 +75,6 @@ func TestArithmeticMeansOfAnEarlierReleaseAreRefused(t *testing.T) {
 		response.Header().Set("Content-Type", recorder.Header().Get("Content-Type"))
 		_, _ = response.Write(body)
 	})
-	_, err := f.client.Windows(t.Context(), id, series.Interval{End: 2000}, 1000)
+	_, err := f.client.WithFlaggedSamples().Windows(t.Context(), id, series.Interval{End: 2000}, 1000)
 	require.ErrorContains(t, err, "upgrade")
 }
