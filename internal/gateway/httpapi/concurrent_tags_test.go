@@ -102,7 +102,7 @@ func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer, prefix, at
 	defer connection.Close()
 
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
-	Register(mux, connection, InfluxOrganizations{})
+	Register(mux, connection, InfluxOrganizations{}, time.Now)
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/v1/streams?prefix="+prefix, strings.NewReader(`{"tags":{"site":"north"}}`))
 	if attempt != "" {
 		request.Header.Set("Phasordb-Attempt", fmt.Sprint(attempt, time.Now().UnixNano()))
