@@ -68,7 +68,7 @@ func (r *Request) checkScan(ctx context.Context, data *dataset) error {
 	if isFiltered || slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
 		r.expectLateWarnings()
 	}
-	r.watchConflicts(data.listInputIDs(), cmp.Or(data.widenedInterval, data.interval))
+	r.watchConflicts(data.listInputIDs(), data.reader.GetInputInterval(cmp.Or(data.widenedInterval, data.interval)))
 	if err := r.checkAngleUnits(ctx, data); err != nil || data.reader.StatusMask == 0 {
 		return err
 	}

@@ -182,6 +182,7 @@ func (r *Request) subtractFlagged(ctx context.Context, catalog quantity.Catalog,
 	if err != nil || !slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasStatusStream) {
 		return false, err
 	}
+	r.watchConflicts(data.listInputIDs(), interval)
 	if err := r.countExcluded(ctx, &data); err != nil {
 		return false, err
 	}

@@ -48,6 +48,19 @@ func TestConflicts(t *testing.T) {
 		require.Contains(t, s.requireStatus(t, "GET /v1/excursions?prefix=pmu/&below=59.5", "", http.StatusOK), `"code":"conflicts"`)
 	})
 
+	t.Run("WarningOfIndirectInputs", func(t *testing.T) {
+		times := []int64{1e9, 2e9, 3e9, 4e9}
+		for _, name := range []string{"interpolated/f", "counted/f", "counted/status"} {
+			clustertest.WriteRun(t, s.client, first, name, times, []float64{0, 0, 0, 0})
+		}
+		for _, name := range []string{"interpolated/f", "counted/status"} {
+			clustertest.WriteRun(t, s.client, second, name, times[1:2], []float64{0x8000})
+		}
+		for _, query := range []string{"raw?stream=interpolated/f&rate=4&start=2200&end=2800&time_unit=ms", "completeness?stream=counted/f&rate=1"} {
+			require.Contains(t, s.getFirstWarning(t, query), "conflicting values", query)
+		}
+	})
+
 	t.Run("WarningOfALongReply", func(t *testing.T) {
 		const pointCount = 200_000
 		times, values := make([]int64, pointCount), make([]float64, pointCount)

@@ -114,6 +114,14 @@ func (r *Resampling) addMargins(interval series.Interval) series.Interval {
 	}
 }
 
+// GetInputInterval returns the interval of the samples that can determine the result in interval.
+func (r Reader) GetInputInterval(interval series.Interval) series.Interval {
+	if r.Resampling == nil {
+		return interval
+	}
+	return r.Resampling.addMargins(interval)
+}
+
 // scanResampledRows is ScanRows with a Resampling.
 func (r Reader) scanResampledRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {

@@ -22,9 +22,7 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 	if len(statusIDs) == 0 {
 		return nil
 	}
-	if r.Resampling != nil {
-		interval = r.Resampling.addMargins(interval)
-	}
+	interval = r.GetInputInterval(interval)
 	counts, err := r.countExcludedWords(ctx, statusIDs, interval)
 	if err != nil {
 		return err
