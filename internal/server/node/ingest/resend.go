@@ -22,7 +22,8 @@ const (
 )
 
 var errUnknownOutcome = series.Errorf(series.CodeUnavailable, "the range cannot tell whether the write is stored: "+
-	"it has had too many producers or requests since the first attempt, or another request of the same producer with the same or a higher number")
+	"it has had too many producers or requests since the first attempt, or another request of the same producer with the same or a higher number, "+
+	"or it cannot read its marks from the object store")
 
 // failedMutationError makes the producer fail the mutations with a number, and continue with the later ones.
 type failedMutationError struct {
@@ -75,11 +76,29 @@ func (s *session) resolveOutcomes(ctx context.Context, mayBlock bool) error {
 		if !mayBlock {
 			return transport.ErrWouldBlock
 		}
-		if err := s.loadMarks(ctx, unreadRoots, s.sequencer.loadRootMarks); err != nil {
+		if err := s.loadMarks(ctx, unreadRoots, s.sequencer.loadRootMarks); err != nil && !s.failUnreadRequests() {
 			return err
 		}
 		s.receivedAt = s.scheduler.Now()
 	}
+}
+
+// failUnreadRequests follows a failed read of the marks of roots. It leaves the outcomes of requests unknown, because their clients
+// repeat them, and the refusal of a range would also delay the other requests of the gateway. It reports whether all mutations are resolved.
+func (s *session) failUnreadRequests() (areResolved bool) {
+	s.sequencer.marks.setOutcomes(s.pending, s.source.producer)
+	ranges := s.sequencer.config.GetState().Ranges
+	for index := range s.pending {
+		pending := &s.pending[index]
+		if !pending.needsLookup() {
+			continue
+		}
+		if owned := pending.layout.ranges[0]; pending.resend != nil || ranges[owned.Range].Epoch != owned.Epoch {
+			return false
+		}
+		pending.isResolved = true
+	}
+	return true
 }
 
 // listUnreadSlices returns the first epoch whose slice the lookups need, by range. It has the ranges of all resent mutations.
