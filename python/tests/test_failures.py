@@ -146,6 +146,7 @@ def test_number_follows_the_clock_of_the_cluster(server: ScriptedServer) -> None
     refused, stored = server.attempts
     assert 5000 <= int(stored["number"]) < int(refused["number"]) // 2
     assert stored["producer"] != refused["producer"]
+    assert "first" not in stored, "a proxy that buffers a slow upload would make every attempt too old"
 
 
 def test_retryable_error_is_raised_after_retry_seconds(server: ScriptedServer) -> None:

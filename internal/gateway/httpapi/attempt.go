@@ -58,6 +58,8 @@ type releasedAttempt struct {
 	hasStamp bool
 	// isFirst means that no earlier attempt has stored or will store anything, so the start time may still change.
 	isFirst bool
+	// isCorrected means that a reply has supplied a start time. A proxy that buffers a slow upload delays each attempt, so one may then lag.
+	isCorrected bool
 }
 
 func serveReleasedAttempt(handler handlerFunc, response timedResponse, request *http.Request, parameters url.Values) error {
@@ -90,7 +92,7 @@ func (a *releasedAttempt) listCorrections(now time.Time) url.Values {
 	if !a.hasStamp {
 		next.Set("stamp", placeholderStamp)
 	}
-	if lead := measureLead(a.Number, now); a.isFirst && (lead > maxNumberLead || lead < -maxFirstNumberLag) {
+	if lead := measureLead(a.Number, now); a.isFirst && (lead > maxNumberLead || (lead < -maxFirstNumberLag && !a.isCorrected)) {
 		next.Set("ranges", formatRemainder(uint64(now.UnixNano()), false))
 	}
 	return next
@@ -117,7 +119,10 @@ func parseAttempt(parameters url.Values) (*releasedAttempt, error) {
 	if _, err := fmt.Sscanf(stamp, stampFormat, new(uint64), new(uint64), new(int64)); err != nil && stamp != "" {
 		return nil, fmt.Errorf("stamp=%.64q, expected the value of a reply", stamp)
 	}
-	attempt := &releasedAttempt{requestid.Request{Producer: producer, Attempt: &requestid.Attempt{Number: number, IsRetry: isRetry}}, stamp != "", !isRetry}
+	attempt := &releasedAttempt{
+		Request:  requestid.Request{Producer: producer, Attempt: &requestid.Attempt{Number: number, IsRetry: isRetry}},
+		hasStamp: stamp != "", isFirst: !isRetry,
+	}
 	if parameters.Get("start_time") != "" {
 		if attempt.Number, err = parseUnsigned(parameters, "start_time", 63); err != nil {
 			return nil, err
@@ -130,7 +135,7 @@ func parseAttempt(parameters url.Values) (*releasedAttempt, error) {
 		}
 		isComplete := previous.Ranges == allRanges
 		if attempt.isFirst = attempt.isFirst && isComplete && !previous.MayBeStored; isComplete {
-			attempt.Number = max(attempt.Number, previous.StartTime)
+			attempt.Number, attempt.isCorrected = max(attempt.Number, previous.StartTime), true
 		}
 	}
 	return attempt, nil

@@ -258,6 +258,21 @@ func TestStartTimeOfAReleasedAttempt(t *testing.T) {
 	}
 }
 
+func TestStartTimeBehindABufferingProxyIsCorrectedOnce(t *testing.T) {
+	const uploadDuration = time.Minute
+	now := time.Now()
+	parameters := url.Values{"request": {"1"}, "number": {"1"}, "retry": {"0"}, "stamp": {placeholderStamp}}
+	for _, expectedCount := range []int{1, 0} {
+		parameters.Set("start_time", formatNumber(now))
+		now = now.Add(uploadDuration)
+		attempt, err := parseAttempt(parameters)
+		require.NoError(t, err)
+		corrections := attempt.listCorrections(now)
+		require.Len(t, corrections, expectedCount)
+		maps.Copy(parameters, corrections)
+	}
+}
+
 func testNumberFromAWrongClockStoresNothing(t *testing.T, s *testServer) {
 	request := s.newNumberedRequest(100, "POST /v1/write", formatPointWrite("clock", 1))
 	request.sendUntilStored(t)

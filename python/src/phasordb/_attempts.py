@@ -23,10 +23,12 @@ class Producer:
         self._id = secrets.randbits(64)
         self._number = 0
 
-    def format_header(self, clock_offset: int, may_be_stored: bool) -> str:
+    def format_header(self, clock_offset: int, may_be_stored: bool, is_clock_confirmed: bool) -> str:
         """Return the value of ATTEMPT_HEADER. The cluster's clock is `clock_offset` ns ahead.
 
         It has a new number unless an earlier attempt of the request `may_be_stored`.
+        Unless `is_clock_confirmed`, the node refuses a number that is too low. It would also
+        refuse each attempt whose slow upload a proxy has buffered.
         """
         if may_be_stored:
             return f"producer={self._id}&number={self._number}"
@@ -34,7 +36,7 @@ class Producer:
         if self._number > cluster_time + MAX_LEAD_NANOSECONDS:
             self._id, self._number = secrets.randbits(64), 0
         self._number = max(cluster_time, self._number + 1)
-        return f"producer={self._id}&number={self._number}&first=1"
+        return f"producer={self._id}&number={self._number}" + ("" if is_clock_confirmed else "&first=1")
 
 
 class ProducerPool:

@@ -210,16 +210,17 @@ class Transport:
 
     def send_write(self, path: str, body: bytes, content_type: str) -> bytes:
         """Call POST like send_request. The write takes effect at most once, and not after this has returned."""
-        may_be_stored = False
+        may_be_stored = is_clock_confirmed = False
 
         def send_attempt(url: str) -> bytes:
-            nonlocal may_be_stored
-            header = producer.format_header(self._clock_offset, may_be_stored)
+            nonlocal may_be_stored, is_clock_confirmed
+            header = producer.format_header(self._clock_offset, may_be_stored, is_clock_confirmed)
             headers = {"Content-Type": content_type, ATTEMPT_HEADER: header}
             try:
                 with translate_network_errors(), self._open("POST", url + path, body, headers) as reply:
                     if cluster_time := reply.headers[TIME_HEADER]:
                         self._clock_offset = int(cluster_time) - time.time_ns()
+                        is_clock_confirmed = True
                     return read_body(require_success(reply))
             except PhasorDBError as error:
                 may_be_stored |= error.may_be_stored
