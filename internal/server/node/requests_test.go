@@ -210,14 +210,16 @@ func TestRequestsAtFormatVersion4(t *testing.T) {
 
 // No owner can keep the marks of unboundedly many producers, and no later one can tell an evicted request from a new one.
 func TestKnownIssueSlowRequestFailsAfterManyProducersAndAMove(t *testing.T) {
-	runWithNode(t, func(t *testing.T, f *fixture) {
-		slow := makeRequest(1, time.Second, 7)
-		f.writeSingleRequests(1, storedMarkCount+1, 0)
-		f.flushAndTransfer()
-		var err error
-		if refusal := f.writeRequests(2, slow).Refusal; refusal != nil {
-			err = refusal.ToSeries()
-		}
-		expectedfailure.RequireFailure(t, err, "too many producers")
-	})
+	for version, markCount := range map[cluster.FormatVersion]int{cluster.FormatVersion4: 64, cluster.FormatVersion5: storedMarkCount} {
+		runWithNodeAtVersion(t, version, func(t *testing.T, f *fixture) {
+			slow := makeRequest(1, time.Second, 0)
+			f.writeSingleRequests(1, markCount+1, 0)
+			f.flushAndTransfer()
+			var err error
+			if refusal := f.writeRequests(2, slow).Refusal; refusal != nil {
+				err = refusal.ToSeries()
+			}
+			expectedfailure.RequireFailure(t, err, "too many producers")
+		})
+	}
 }
