@@ -74,6 +74,34 @@ The plan was to delete about 600 lines. The files of the mechanism had 1,429 lin
 the mutable context value are gone. The blob with its lazy read, the second header and the lookup among uncommitted mutations added more. Of the total, 196 lines are in the two files
 that serve only the header and the gateways of 0.4.0. What shrank is the client's side: two parameters instead of six, and no 412.
 
+## An independent test
+
+These runs used real processes. The wrong clocks came from a build whose `time.Now` adds an offset.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| Two deletions, or two updates of tags, with one header both got 200, and the second had no effect | Only points had a digest | They have one too. It is of the request's text, because `now-5m` gives each attempt another interval. The header of 0.4.0 must keep that release's keys, so it has none |
+| One node's clock was 4 minutes fast. After 4,400 requests through it and a kill, all 8 first attempts through a right node failed | The gateway gave its own clock to clients. A replica's summaries evict the lowest numbers, whatever the present is | Gateways use the median clock of their journal group. All first attempts then succeeded at offsets of +4, -2 and +60 minutes. The cost: a wrong majority of a group now suffices, without a wrong gateway |
+| Behind a proxy that buffered each upload for 11 s, neither release of the Python client ever succeeded | Each new number was 10 s old when its header arrived | The refusal happens once for each request, so such an upload is sent twice |
+| With the object store paused, and after a takeover, one repetition of a flushed request made a first attempt through its gateway fail after 30 s | The owner refused the range, and a gateway has one `Writer` for many requests | The repetition fails after 3 s, and the other request waited for 2 s. Without it, first attempts took under 40 ms |
+| Copies of a Python client shared producers, and a node of 0.4.0 gave it a permanent error about a parameter | | A copy has its own producers. The error is retryable, and names the upgrade |
+
+The wrong points of the earlier script are explained. A second delivery of a stored first attempt replaced a correction in all 24 streams of a cluster of 0.4.0.
+In a mixed cluster it did so in exactly the 9 streams with an old owner, and only through the old gateway. With new nodes it never did, at either format version.
+
+A damaged blob made the repetition fail with `may_be_stored`, and new requests and flushes continued. `verify` does not read the blob. After a restore, a flushed request failed in
+the same way, and an unflushed one was a duplicate. Both Python releases, each in two forked processes of six threads, had no error and no wrong point in 25,810 writes.
+The old one ran through a rolling upgrade with a rollback, and both through a pause and a kill.
+
+With 1,000 producers in each of 1,024 ranges, a flush of one point for each of 4,000 streams grew from 1.5 to 25.6 MB, and the three nodes from 368 to 565 MiB together.
+The first write after a kill took 67 ms. Marks do not expire, so that cost stays. For 16,384 ranges it would be about 400 MB for each flush of all nodes, which was not run.
+
+Two regressions from 0.4.0 stay open, and both give a truthful error:
+
+- Before the finalization, an upload of 3 s failed when its busy range moved. 0.4.0 refused only the moved ranges, and gave their mutations a later number. That needs the deleted bitmap.
+  A refusal of the whole request after any move would repeat for as long as ranges keep moving.
+- A bound in the future fails first attempts too. Lowering an implausible bound would end that, but an owner with a slow clock would then lower right ones, and store a request twice.
+
 ## What no server can decide
 
 A request without a number that a proxy delivers late still replaces later changes. The server receives the same bytes in both of these histories, on connections that stay open until the reply:
@@ -89,5 +117,6 @@ In A the right result is 2. In B it is 1, because the last write wins, and an ac
 Refusing a body that it has seen before would refuse B, and refusing all requests without a number would refuse curl and Telegraf.
 
 The cases that a server can recognize were handled already: it ignores a request whose connection is closed, and stops sending one whose client has gone. A client avoids the rest with the header.
+The review agreed: the histories differ only in an intention that the request does not carry. The case is now an [assumption](../../docs/guarantees.md#assumptions), and no longer the known issue L4.
 
 Bounded space cannot remember unboundedly many producers either. So a write that is in progress while thousands of other producers use its range, which then moves, still fails with `may_be_stored`.
