@@ -309,3 +309,15 @@ func TestDeviceThatAnswersOnceLosesNoFrame(t *testing.T) {
 		h.destination.requireFrames(t, testStream, 0, 1000, 1)
 	})
 }
+
+func TestCopyOfAssumedFramesStaysWithinTheMemoryLimit(t *testing.T) {
+	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+		p.answersOnce = true
+		h := p.start(memfs.New(), newFakeDestination(), func(options *Options) { options.MaxMemoryBytes = 32 << 10 })
+		p.sendFrames(0, 300, 0)
+		require.Positive(t, h.devices.Receivers[0].GetCopyBytes())
+		p.sendFrames(300, 2000, 0)
+		require.Zero(t, h.devices.Receivers[0].GetCopyBytes())
+		h.destination.requireFrames(t, testStream, 0, 2000, 1)
+	})
+}
