@@ -41,6 +41,15 @@ func TestRestoredStateHasTheHighestFormatVersionOfItsSources(t *testing.T) {
 	}
 }
 
+func TestRestoreKeepsTheHoldAndTheEpochSumOfAMigration(t *testing.T) {
+	stored := makeVersionedState(cluster.FormatVersion4, 20)
+	stored.Upgrade = cluster.Upgrade{IsHeld: true, MigratedEpochSum: 9}
+	r := newRestorerWithCheckpoint(t, stored)
+	require.NoError(t, r.readObjectStore(t.Context()))
+	require.NoError(t, r.planResult(t.Context(), nil))
+	require.Equal(t, stored.Upgrade, r.result.State.Upgrade)
+}
+
 func TestCheckpointOfALaterFormatVersionIsNotTakenForDamaged(t *testing.T) {
 	r := newRestorerWithCheckpoint(t, makeVersionedState(cluster.NewestFormatVersion+1, 20))
 	require.ErrorIs(t, r.readObjectStore(t.Context()), configstore.ErrUnsupportedVersion)

@@ -340,10 +340,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	unreported := r.getUnreportedLoss(base)
 	risks = unreported.mergeRisks(risks)
 	state.Revision = firstRevision
-	state.FormatVersion = r.formatVersion
-	if r.replaced != nil {
-		state.FormatVersion = max(state.FormatVersion, r.replaced.FormatVersion)
-	}
+	state.FormatVersion, state.Upgrade = base.RaiseFormatVersion(max(r.formatVersion, cmp.Or(r.replaced, base).FormatVersion))
 	state.GenerationID = uint64(placeholder)
 	r.result.DisabledRetention = 0
 	if len(risks) > 0 {
