@@ -57,6 +57,14 @@ func (c *Client) ResolveNames(ctx context.Context, names []string) ([]series.Str
 	return streams, err
 }
 
+// nameListedStream is series.Stream.WithCanonicalName, but a stream that a release up to 0.4.0 has stored keeps a name that resolves to it.
+func (c *Client) nameListedStream(stream series.Stream) series.Stream {
+	if stream.Name = stream.BaseName(); formernames.IsFormer(stream) && c.ResolveName(stream.Name).ID == stream.ID {
+		return stream
+	}
+	return stream.WithCanonicalName()
+}
+
 // MayHaveFormerOwnIDs reports whether a release up to 0.4.0 may have stored a stream with an ID of its own, which it found by NAME alone.
 func (c *Client) MayHaveFormerOwnIDs() bool {
 	return c.routes.getTable().formerNames.MayHave(formernames.OwnIDs)

@@ -33,7 +33,7 @@ func (c *Client) describeStored(ctx context.Context, ids []series.StreamID) ([]*
 	streams := make([]*series.Stream, len(ids))
 	for index, current := range cursors {
 		if stream := current.pages[0].Stream; stream != nil {
-			streams[index] = new(stream.ToSeries().WithCanonicalName())
+			streams[index] = new(c.nameListedStream(stream.ToSeries()))
 		}
 	}
 	return streams, nil
@@ -103,7 +103,7 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 		defer mutex.Unlock()
 		mayIgnoreOptions = mayIgnoreOptions || !response.SupportsComparisons // A reply of 0.4.0 looks like that of an older node.
 		for _, stream := range response.Streams {
-			streams = append(streams, stream.ToSeries().WithCanonicalName())
+			streams = append(streams, c.nameListedStream(stream.ToSeries()))
 		}
 		if matchCount += int(response.MatchCount); limit > 0 && len(streams) > 4*limit {
 			streams = series.SortStreams(streams, limit)

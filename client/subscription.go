@@ -51,7 +51,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	s.subscriber, err = subscriber.Start(lifetime, subscriber.Config{
 		Scheduler: task.System, ClusterID: c.routes.getClusterID(),
 		WatchRoutes: c.watchRoutes, Subscribe: c.subscribeToOwner, OnFailure: c.handleSubscriptionFailure,
-		IDs: options.IDs, Filter: options.Filter, Cursor: options.Cursor,
+		IDs: options.IDs, Filter: options.Filter, Cursor: options.Cursor, NameStream: c.nameListedStream,
 	})
 	if err == nil {
 		ctx, cancelStart := context.WithTimeout(ctx, pageTimeout)

@@ -8,14 +8,16 @@ import (
 
 // layoutTable holds the layouts of one call.
 type layoutTable struct {
-	streams   map[uint64][]series.Stream
-	sizeBytes int
+	// nameStream is Config.NameStream.
+	nameStream func(series.Stream) series.Stream
+	streams    map[uint64][]series.Stream
+	sizeBytes  int
 }
 
 // bindMutations also returns the memory that the mutations need in the queue.
 func (t *layoutTable) bindMutations(address string, changes *pb.WriteRequest) (_ []queuedMutation, totalBytes int, _ error) {
 	if changes.GetResetLayouts() || t.streams == nil {
-		*t = layoutTable{streams: map[uint64][]series.Stream{}}
+		t.streams, t.sizeBytes = map[uint64][]series.Stream{}, 0
 	}
 	newLayoutBytes := map[uint64]int{}
 	for _, layout := range changes.GetLayouts() {
@@ -39,7 +41,9 @@ func (t *layoutTable) bindMutations(address string, changes *pb.WriteRequest) (_
 func (t *layoutTable) addLayout(layout *pb.Layout) {
 	streams := make([]series.Stream, len(layout.Columns))
 	for index, column := range layout.Columns {
-		streams[index] = column.Stream.ToSeries().WithCanonicalName()
+		if streams[index] = column.Stream.ToSeries(); t.nameStream != nil {
+			streams[index] = t.nameStream(streams[index])
+		}
 		t.sizeBytes += columnBytes + nameCopies*len(streams[index].Name)
 	}
 	t.streams[layout.Id] = streams

@@ -123,7 +123,7 @@ func (l *link) run() {
 
 // receiveResponses makes one call, and returns its failure.
 func (l *link) receiveResponses(silenceTimeout time.Duration) *series.Error {
-	config, layouts := l.subscriber.config, new(layoutTable)
+	config, layouts := l.subscriber.config, &layoutTable{nameStream: l.subscriber.config.NameStream}
 	call := func(ctx context.Context, request *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error) error {
 		return config.Subscribe(ctx, l.address, request, consume)
 	}

@@ -40,6 +40,8 @@ type Config struct {
 		consume func(*pb.SubscribeResponse) error) error
 	// OnFailure receives each failure that is retried.
 	OnFailure func(address string, failure *series.Error)
+	// NameStream gives a received stream its listed name. If it is nil, streams have their stored names.
+	NameStream func(series.Stream) series.Stream
 
 	// IDs selects the streams. If it is empty, Filter does.
 	IDs    []series.StreamID

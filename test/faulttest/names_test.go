@@ -80,6 +80,9 @@ func (u *nameUpgrade) continueFormerStreams(node int) {
 		for _, name := range append(u.formerNames, influxName) {
 			u.requireReply(reader, "GET", "/v1/windows?width=100&stream="+url.QueryEscape(name), "", http.StatusOK, fmt.Sprintf(`"count":[%d]`, u.pointCount))
 		}
+		// Programs find their columns by name, so results must call the stream as release 0.4.0 did.
+		u.requireReply(reader, "GET", "/v1/join?format=csv&stream="+url.QueryEscape(influxName), "", http.StatusOK, "time,"+influxName+"\n")
+		u.requireReply(reader, "GET", "/v1/streams?prefix=grid/", "", http.StatusOK, fmt.Sprintf(`"name":%q`, influxName))
 	}
 }
 
@@ -292,11 +295,12 @@ func (u *nameUpgrade) checkGoClient() {
 
 // checkStreamNames requires that no name has a second stream.
 func (u *nameUpgrade) checkStreamNames() {
-	streams, _, err := u.cluster.ConnectClient(u.t.Context()).FindStreams(u.t.Context(), series.StreamFilter{}, 0)
+	connection := u.cluster.ConnectClient(u.t.Context())
+	streams, _, err := connection.FindStreams(u.t.Context(), series.StreamFilter{}, 0)
 	require.NoError(u.t, err)
 	var baseNames []string
 	for _, stream := range streams {
-		require.Equal(u.t, stream.ID, series.IDFromName(stream.Name), stream.Name)
+		require.Equal(u.t, stream.ID, connection.ResolveName(stream.Name).ID, stream.Name)
 		baseNames = append(baseNames, stream.BaseName())
 	}
 	require.ElementsMatch(u.t, append(u.formerNames, influxName, "own", "own::b", "pmu/V", "pmu/status", "imported::a/V", "late::a", "new::a/V"), baseNames)
