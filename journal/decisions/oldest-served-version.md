@@ -55,3 +55,24 @@ The estimate of 500 to 900 fewer lines was wrong: the decoders stay, and they ar
 
 A loss that happened under an older version stays lost. A cursor by tag from before a finalization by 0.4.0 can also still miss a tag that
 version 2 did not record, because that finalization stored no epoch sum. The upgrade steps say to start such subscriptions again.
+
+## Independent review
+
+A cluster of 0.4.0 with nine servers was upgraded, rolled back, upgraded again, finalized and restored, with kills in the mixed state and directly after the finalization.
+Its collector, subscriber, Python package, Go client and history checker ran throughout. The collector's 28,180 frames were all read back, and the subscriber received each.
+Data backups from before and after the upgrade opened. Two collectors of 8e01133 spooled through a migration, and lost no frame when 0.4.0 and the new release took their spools.
+
+| Finding | Change |
+| --- | --- |
+| A restore dropped the hold and the epoch sum, because it builds its state field by field | It takes both from its base, by the function that every rise of the version uses |
+| The `ticket.proto` of 0.4.0 permits a call without a ticket, and gRPC clients were refused | Only the User-Agent of the released Go clients, `connect-go/`, is refused |
+| Results called a stream `a::b` of 0.4.0 `a::b@UUID`, so a Python program failed with `KeyError` from the first upgraded node on | A former name that resolves to its stream has no suffix |
+| A deletion recorded 32 tags exactly. With more, it reached the subscribers of other values, and with 64 it expired their cursors | It records 97, so that all tags and the name fit |
+| `finalize` did not end a hold that was set at the newest version | It does |
+
+These stay:
+
+- A client of the write stream that leaves `numbers_mutations` false sends the same bytes as 8e01133, and its retries have the same fault. The refusal names the field.
+- A cursor by tag expires after a repair that lost a stream's identity. The alternative is a guess about that stream's tags.
+- A list holds its slot during the read barrier. That barrier is common to all lists of the node, and the other order held a snapshot for each waiting list.
+- The `restore` of 0.4.0 ignores the chain. With coordinators of 0.4.0, no replica and `--accept-data-loss`, it restored the last checkpoint of version 4, and reported a loss.

@@ -36,3 +36,12 @@ decision loses acknowledged writes, which the test checks too. A server's decisi
 B destroys every copy of an acknowledged write, in a majority of the group, so it is outside the durability guarantee. Start tokens report it when the copy precedes
 the replica's last start. For a later copy, the report is an assumption that operators must keep: never put a copy of a disk in place of one that has
 served since. Start such a replica with an empty directory.
+
+## Independent review
+
+The review agreed, and the issue L2 became an [assumption](../../docs/guarantees.md#assumptions). It looked for input that the comparison omits:
+
+- The inode numbers and birth times of the files would reveal a copy that `cp` made, but not a snapshot of the volume or the virtual machine.
+- Refusing both histories cannot save the writes of B, because no copy of them is left. It would only report them, at the price of an outage in A, where one disk failed.
+
+The expected failure is gone, since the test of the two histories requires the same loss.
