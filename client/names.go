@@ -147,6 +147,33 @@ func (c *Client) waitForListing(ctx context.Context) formernames.Record {
 	return table.formerNames
 }
 
+// cancelIfUnlisted cancels ack once the cluster has listed its former names without one that runs would create. Its
+// owner would refuse that write forever, and the later writes of w would wait behind it.
+func (w *Writer) cancelIfUnlisted(ack *Ack, runs []Run) {
+	var former []series.Stream
+	for _, run := range runs {
+		if formernames.IsFormer(run.Stream) {
+			former = append(former, run.Stream)
+		}
+	}
+	if len(former) == 0 {
+		return
+	}
+	go func() {
+		table := w.client.routes.getTable()
+		for ; table.formerNames.GetPhase() < formernames.Listed; table = w.client.routes.getTable() {
+			select {
+			case <-table.superseded:
+			case <-ack.done:
+				return
+			}
+		}
+		if slices.ContainsFunc(former, func(stream series.Stream) bool { return table.formerNames.CheckLiteralWrite(stream) != nil }) {
+			w.Cancel(ack)
+		}
+	}()
+}
+
 func hasPlainNames(streams []series.Stream) bool {
 	return !slices.ContainsFunc(streams, func(stream series.Stream) bool { return !series.IsPlainName(stream.Name) })
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/producer"
@@ -190,6 +191,7 @@ func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
 			return nil, err
 		}
 	}
+	precedesListing := w.client.routes.getTable().formerNames.GetPhase() < formernames.Listed
 	runs, err := w.client.resolveRuns(ctx, runs)
 	if err != nil {
 		return nil, err
@@ -199,7 +201,10 @@ func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
 		frames := batch.Frames{Times: run.Points.Times, Values: run.Points.Values, ColumnCount: 1}
 		ack.write.AddFrames(w.layouts.getLayout(run.Stream), frames)
 	}
-	return w.submitWrite(ctx, ack)
+	if ack, err = w.submitWrite(ctx, ack); err == nil && precedesListing {
+		w.cancelIfUnlisted(ack, runs)
+	}
+	return ack, err
 }
 
 // DeleteInterval deletes the points of stream in interval.

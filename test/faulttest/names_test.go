@@ -256,6 +256,34 @@ func TestLineProtocolAcrossAnUpgrade(t *testing.T) {
 	}
 }
 
+func TestNewLiteralIDInFlightAtTheFinalizationBlocksNoWriter(t *testing.T) {
+	u := startNameUpgrade(t)
+	u.upgradeServers(u.cluster.ListNames(localcluster.RoleNode)...)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*recoveryTimeout)
+	defer cancel()
+	connection := u.cluster.ConnectClient(ctx)
+	writer := connection.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	literal, plain := connection.ResolveName("late::a"), series.Named("plain")
+	for series.RangeOf(plain.ID, connection.RangeCount()) != series.RangeOf(literal.ID, connection.RangeCount()) {
+		plain = series.Named("plain/" + uuid.NewString())
+	}
+	set, err := writer.NewStreamSet([]series.Stream{plain})
+	require.NoError(t, err)
+	_, err = set.WriteRun(ctx, series.RunID{1}, []int64{1}, []float64{1}) // The next writes wait behind it until the finalization.
+	require.NoError(t, err)
+	refused, err := writer.Write(ctx, client.Run{Stream: literal, Points: series.Points{Times: []int64{1}, Values: []float64{1}}})
+	require.NoError(t, err)
+	later, err := set.Write(ctx, []int64{2}, []float64{1})
+	require.NoError(t, err)
+
+	u.finalize()
+	ctx, cancel = context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	require.NoError(t, later.Wait(ctx))
+	require.True(t, series.AsError(refused.Wait(ctx)).Retryable())
+}
+
 func TestTooManyFormerNames(t *testing.T) {
 	u := startNameUpgrade(t, "old::a", "old@"+uuid.NewString())
 	var lines strings.Builder
