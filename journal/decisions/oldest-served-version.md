@@ -68,6 +68,7 @@ Data backups from before and after the upgrade opened. Two collectors of 8e01133
 | The `ticket.proto` of 0.4.0 permits a call without a ticket, and gRPC clients were refused | Only the User-Agent of the released Go clients, `connect-go/`, is refused |
 | Results called a stream `a::b` of 0.4.0 `a::b@UUID`, so a Python program failed with `KeyError` from the first upgraded node on | A former name that resolves to its stream has no suffix |
 | A deletion recorded 32 tags exactly. With more, it reached the subscribers of other values, and with 64 it expired their cursors | It records 97, so that all tags and the name fit |
+| A line protocol request that created a name with `::` during the finalization was refused for 30 s, and stalled the shared `Writer` of its gateway | The `Writer` cancels such a write once the names are listed |
 | `finalize` did not end a hold that was set at the newest version | It does |
 
 These stay:

@@ -83,6 +83,7 @@ func (u *nameUpgrade) continueFormerStreams(node int) {
 		// Programs find their columns by name, so results must call the stream as release 0.4.0 did.
 		u.requireReply(reader, "GET", "/v1/join?format=csv&stream="+url.QueryEscape(influxName), "", http.StatusOK, "time,"+influxName+"\n")
 		u.requireReply(reader, "GET", "/v1/streams?prefix=grid/", "", http.StatusOK, fmt.Sprintf(`"name":%q`, influxName))
+		u.requireReply(reader, "GET", "/v1/streams?prefix=grid/&after="+url.QueryEscape(influxName), "", http.StatusOK, `"streams":[]`)
 	}
 }
 

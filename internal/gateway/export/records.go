@@ -191,7 +191,7 @@ func (r *Request) selectPage(listed []series.Stream, after series.Stream, limit 
 func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, matchCount int, err error) {
 	var after series.Stream
 	if after.Name = r.Parameters.Get("after"); after.Name != "" {
-		if after.ID, err = uuid.Parse(cmp.Or(r.Parameters.Get("after_id"), series.IDFromName(after.Name).String())); err != nil {
+		if after.ID, err = uuid.Parse(cmp.Or(r.Parameters.Get("after_id"), r.Client.ResolveName(after.Name).ID.String())); err != nil {
 			return nil, 0, invalidf("after_id: %v", err)
 		}
 	}
