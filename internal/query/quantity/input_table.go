@@ -104,7 +104,9 @@ func (a *alignment) addRows(q *Quantity, times []int64, columns []series.Cells) 
 func (t *inputTable) checkAlignment() error {
 	for index, q := range t.quantities {
 		recorded := t.alignments[index]
-		q.unpairedCount = recorded.unpairedCount
+		if q.HasSeveralStreams() { // A stored stream has no state, so its parts can be scanned concurrently.
+			q.unpairedCount = recorded.unpairedCount
+		}
 		if !recorded.hasPoint && recorded.hasOverlap(q) {
 			return invalidf("the streams of quantity %.64q have no time in common; pass a tolerance that pairs their samples", q.Stream.Name)
 		}
