@@ -6,8 +6,9 @@ import "slices"
 type CheckpointProgress struct {
 	// Revision is the checkpointed revision: the chain includes every change of this history up to it.
 	Revision int64
-	// RecordRevision and AttemptRevision are those of the transactions that stored Revision, and that began the latest checkpoint.
+	// RecordRevision and AttemptRevision are those of the transactions that stored Revision, and that began the latest checkpoint or recorded its failure.
 	RecordRevision, AttemptRevision int64
+	HasAttemptFailed                bool
 	// LastFlushRevision is set only in a checkpoint, whose records have no revisions.
 	LastFlushRevision int64
 }

@@ -20,11 +20,16 @@ const (
 	checkpointedKey = savedPrefix + "revision"
 	// attemptKey is written at the start of a checkpoint. It only keeps nodes from saving at the same time.
 	attemptKey = savedPrefix + "attempt"
+	// failedAttemptValue replaces the empty value of attemptKey after a failure.
+	failedAttemptValue = "failed"
 	// lastFlushKey exists only in checkpoints, whose records have no revisions.
 	lastFlushKey = savedPrefix + "flush"
 
 	// minAttemptTimeout is the wait for the checkpoint of another node, which may have stopped.
 	minAttemptTimeout = time.Second
+	// progressTimeout bounds the wait while the checkpointed revision is unchanged. Otherwise one checkpoint that lasted
+	// through an outage, or successive attempts of nodes that cannot reach the object store, would extend it without limit.
+	progressTimeout = 10 * time.Second
 )
 
 var attemptPollBackoff = retry.Backoff{Initial: 10 * time.Millisecond, Max: 100 * time.Millisecond}
@@ -37,7 +42,7 @@ func applyProgress(progress *cluster.CheckpointProgress, entry *mvccpb.KeyValue)
 		progress.Revision, err = strconv.ParseInt(string(entry.Value), 10, 64)
 		progress.RecordRevision = entry.ModRevision
 	case attemptKey:
-		progress.AttemptRevision = entry.ModRevision
+		progress.AttemptRevision, progress.HasAttemptFailed = entry.ModRevision, string(entry.Value) == failedAttemptValue
 	case lastFlushKey:
 		progress.LastFlushRevision, err = strconv.ParseInt(string(entry.Value), 10, 64)
 	}
@@ -60,18 +65,23 @@ func listProgressEntries(state *cluster.State) (entries [][2]string) {
 func (s *Store) AdvanceCheckpointedRevision(
 	ctx context.Context, requiredRevision int64, save func(context.Context, *cluster.State) error,
 ) (int64, error) {
-	var awaitedRevision int64
-	var awaitedSince time.Time
+	var previous cluster.CheckpointProgress
+	attemptTime, progressTime := s.scheduler.Now(), s.scheduler.Now()
 	for pollCount := 1; ; pollCount++ {
 		progress, err := s.readProgress(ctx)
 		if err != nil || progress.Revision >= requiredRevision {
 			return progress.Revision, err
 		}
-		if progress.AttemptRevision != awaitedRevision {
-			awaitedRevision, awaitedSince = progress.AttemptRevision, s.scheduler.Now()
+		if progress.AttemptRevision != previous.AttemptRevision {
+			attemptTime = s.scheduler.Now()
 		}
-		timeout := max(minAttemptTimeout, 2*time.Duration(s.checkpointDuration.Load()))
-		if progress.AttemptRevision <= progress.Revision || s.scheduler.Since(awaitedSince).Abs() >= timeout {
+		if progress.Revision != previous.Revision {
+			progressTime = s.scheduler.Now()
+		}
+		previous = progress
+		attemptTimeout := max(minAttemptTimeout, 2*time.Duration(s.checkpointDuration.Load()))
+		isOverdue := s.scheduler.Since(attemptTime).Abs() >= attemptTimeout || s.scheduler.Since(progressTime).Abs() >= progressTimeout
+		if progress.AttemptRevision <= progress.Revision || progress.HasAttemptFailed || isOverdue {
 			if revision, err := s.attemptCheckpoint(ctx, progress, save); !errors.Is(err, errMarkerConflict) {
 				return revision, err
 			}
@@ -116,7 +126,7 @@ func (s *Store) attemptCheckpoint(
 		err = save(ctx, state)
 	}
 	if err != nil {
-		s.writers.releaseWriter(marker)
+		s.recordFailedAttempt(ctx, marker)
 		return 0, err
 	}
 	s.checkpointDuration.Store(int64(s.scheduler.Since(startTime)))
@@ -131,6 +141,15 @@ func (s *Store) attemptCheckpoint(
 	}
 	s.writers.releaseWriter(recorder)
 	return marker.revision, nil
+}
+
+// recordFailedAttempt ends the wait of other nodes for the attempt of marker. If it fails, their timeout does.
+func (s *Store) recordFailedAttempt(ctx context.Context, marker writer) {
+	if ctx.Err() != nil {
+		s.writers.releaseWriter(marker)
+	} else if recorder, err := s.commitAsWriter(ctx, marker, attemptKey, marker.revision, failedAttemptValue); err == nil {
+		s.writers.releaseWriter(recorder)
+	}
 }
 
 // ReadMarkedState is ReadState after a transaction of its own, which no other history has. Without that, a state

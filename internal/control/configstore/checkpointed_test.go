@@ -55,7 +55,7 @@ func TestAdvanceCheckpointedRevision(t *testing.T) {
 				return diverged
 			}
 			// A rollback removes the marker.
-			s.commitOperations(etcd.Operation{Kind: etcd.DeletePrefix, Key: writerPrefix}, etcd.Operation{Kind: etcd.Delete, Key: attemptKey})
+			s.commitOperations(etcd.Operation{Kind: etcd.DeletePrefix, Key: writerPrefix})
 			s.update(cluster.SetRetention(time.Hour)) // The mirror follows.
 			return nil
 		})
@@ -68,7 +68,10 @@ func TestAdvanceCheckpointedRevision(t *testing.T) {
 		_, err := s.AdvanceCheckpointedRevision(t.Context(), requiredRevision, func(context.Context, *cluster.State) error { return outage })
 		require.ErrorIs(t, err, outage)
 		require.Zero(t, s.readState().Checkpointed.Revision)
-		actual, err := s.AdvanceCheckpointedRevision(t.Context(), requiredRevision, func(context.Context, *cluster.State) error { return nil })
+		s.checkpointDuration.Store(int64(time.Minute))
+		ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
+		defer cancel()
+		actual, err := s.AdvanceCheckpointedRevision(ctx, requiredRevision, func(context.Context, *cluster.State) error { return nil })
 		require.NoError(t, err)
 		require.Greater(t, actual, requiredRevision)
 	})
