@@ -15,6 +15,8 @@ var (
 	ErrNotFound   = errors.New("object not found")
 	ErrOutOfRange = errors.New("byte range is outside the object")
 	ErrExists     = errors.New("object already exists")
+	// ErrDenied means that the store has refused a PutIfAbsent for its form or its authorization.
+	ErrDenied = errors.New("request denied")
 	// ErrNoConditionalPut means that the store refuses or ignores the condition of PutIfAbsent.
 	ErrNoConditionalPut = errors.New("the object store does not support conditional writes")
 )
@@ -60,17 +62,24 @@ type Store interface {
 // CheckConditionalPut returns ErrNoConditionalPut unless store enforces the condition of PutIfAbsent.
 // It stores and deletes the object name, which must be unique.
 func CheckConditionalPut(ctx context.Context, store Store, name string) error {
+	const advice = "upgrade the server, or let its proxy pass that header on"
 	defer func() { _ = store.Delete(ctx, []string{name}) }() // The garbage collector deletes it too.
 	// The second put can succeed because the object was collected meanwhile, so a third follows.
 	for range 3 {
-		if err := store.PutIfAbsent(ctx, name, []byte{0}); errors.Is(err, ErrExists) {
+		err := store.PutIfAbsent(ctx, name, []byte{0})
+		// A proxy that removes the header invalidates the signature. Wrong credentials would fail the plain put too.
+		if errors.Is(err, ErrDenied) && store.Put(ctx, name, []byte{0}) == nil {
+			if err = store.PutIfAbsent(ctx, name, []byte{0}); errors.Is(err, ErrDenied) {
+				return fmt.Errorf("%w: it accepts a put only without the header \"If-None-Match: *\"; %s: %w", ErrNoConditionalPut, advice, err)
+			}
+		}
+		if errors.Is(err, ErrExists) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: it replaced the object %q despite the header \"If-None-Match: *\"; upgrade the server, "+
-		"or let its proxy pass that header on", ErrNoConditionalPut, name)
+	return fmt.Errorf("%w: it replaced the object %q despite the header \"If-None-Match: *\"; %s", ErrNoConditionalPut, name, advice)
 }
 
 // ValidateName returns an error unless name is valid UTF-8 and none of its

@@ -67,9 +67,12 @@ func (s *Store) PutIfAbsent(ctx context.Context, name string, data []byte) error
 		return fmt.Errorf("%w: %w", objectstore.ErrExists, err)
 	case http.StatusNotImplemented:
 		return fmt.Errorf("%w: it refuses the header \"If-None-Match: *\": %w", objectstore.ErrNoConditionalPut, err)
-	default:
-		return err
+	case http.StatusBadRequest, http.StatusForbidden:
+		if !isTransient(err) {
+			return fmt.Errorf("%w: %w", objectstore.ErrDenied, err)
+		}
 	}
+	return err
 }
 
 func (s *Store) putObject(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {

@@ -258,3 +258,29 @@ func TestCheckConditionalPut(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckConditionalPutAfterADenial(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDenied        func(isConditional bool, number int32) bool
+		isStoreUnusable bool
+	}{
+		"removed header":        {func(isConditional bool, _ int32) bool { return isConditional }, true},
+		"wrong credentials":     {func(bool, int32) bool { return true }, false},
+		"corrected credentials": {func(_ bool, number int32) bool { return number == 1 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
+				switch isConditional := request.Header.Get("If-None-Match") != ""; {
+				case request.Method == http.MethodPost || test.isDenied(isConditional, number):
+					writeError(response, http.StatusForbidden, "SignatureDoesNotMatch")
+				case isConditional:
+					response.WriteHeader(http.StatusPreconditionFailed)
+				}
+			})
+			err := objectstore.CheckConditionalPut(t.Context(), store, "probe")
+			if errors.Is(err, objectstore.ErrNoConditionalPut) != test.isStoreUnusable {
+				t.Fatalf("CheckConditionalPut returned %v, expected isStoreUnusable=%t", err, test.isStoreUnusable)
+			}
+		})
+	}
+}
