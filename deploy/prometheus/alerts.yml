@@ -113,6 +113,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has failed to flush for {{ $value | humanizeDuration }}"
+      - alert: PhasorDBCheckpointFailing
+        expr: max(phasordb_problems{code="checkpoint_failing"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Checkpoints fail, so the replicas free no journal space"
       - alert: PhasorDBBufferHigh
         expr: phasordb_node_buffered_bytes / phasordb_node_buffer_limit_bytes > 0.9
         for: 1m

@@ -415,6 +415,7 @@ type NodeStatus struct {
 	IsFlushStalled       bool                 `protobuf:"varint,55,opt,name=is_flush_stalled,json=isFlushStalled,proto3" json:"is_flush_stalled,omitempty"`                   // flush_error reports only a lack of progress, and no failed request.
 	IsExpiryLate         bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                         // A retention is set, and the expiry clock is over a day behind the wall clocks.
 	UnmigratedRangeCount uint32               `protobuf:"varint,57,opt,name=unmigrated_range_count,json=unmigratedRangeCount,proto3" json:"unmigrated_range_count,omitempty"` // Its ranges whose catalog or metadata list still has one copy.
+	CheckpointError      string               `protobuf:"bytes,58,opt,name=checkpoint_error,json=checkpointError,proto3" json:"checkpoint_error,omitempty"`                   // It is empty unless the node's checkpoints keep failing.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -699,6 +700,13 @@ func (x *NodeStatus) GetUnmigratedRangeCount() uint32 {
 		return x.UnmigratedRangeCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetCheckpointError() string {
+	if x != nil {
+		return x.CheckpointError
+	}
+	return ""
 }
 
 type PendingConfirmation struct {
@@ -1096,7 +1104,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +
 	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xa5\r\n" +
+	"\x14GetNodeStatusRequest\"\xd0\r\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1137,7 +1145,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14pending_confirmation\x186 \x01(\v2 .phasordb.v1.PendingConfirmationR\x13pendingConfirmation\x12(\n" +
 	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalled\x12$\n" +
 	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLate\x124\n" +
-	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCountB\x1b\n" +
+	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCount\x12)\n" +
+	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointErrorB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x84\x01\n" +
 	"\x13PendingConfirmation\x12!\n" +

@@ -29,6 +29,11 @@ func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journ
 	}
 	diagnoseFlushes(problems, journal.Node, report)
 	diagnoseGarbageCollection(problems, journal.Node, report)
+	if report.CheckpointError != "" && report.ObjectStoreError == "" && report.FlushError == "" {
+		problems.add(warning, "checkpoint_failing",
+			"Resolve the error. Until then, the replicas free no journal space, and writes are refused once the journal is full.",
+			"node %s cannot save a checkpoint: %s", journal.Node, report.CheckpointError)
+	}
 	if report.UnmigratedRangeCount > 0 {
 		problems.add(warning, "migration_incomplete",
 			"Wait while the node writes the second copies. If this persists, check its log, and run `phasordb verify`.",

@@ -84,6 +84,8 @@ func TestProblemsNameTheCauseAndTheAction(t *testing.T) {
 			[]string{"migration_incomplete"}, "second copies"},
 		"late expiry clock": {func(o *observation) { o.nodes[1].IsExpiryLate = true },
 			[]string{"expiry_late"}, "set the retention again"},
+		"failing checkpoints": {func(o *observation) { o.nodes[1].CheckpointError = "access denied" },
+			[]string{"checkpoint_failing"}, "free no journal space"},
 		"failing collection": {func(o *observation) { o.nodes[1].GarbageCollectionError = "access denied" },
 			[]string{"gc_failing"}, "delete objects"},
 		"restarted replica": {func(o *observation) { o.replicas[makeReplicaID(1)].Journals[0].Abstains = true },

@@ -111,7 +111,7 @@ func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus
 	// The codes that alert rules select have a series at all times.
 	problemCounts := map[string]float64{
 		"config_store_full": 0, "config_store_usage_high": 0, "gc_failing": 0, "gc_suspended": 0, "tokens_file_invalid": 0,
-		"node_config_store_unreachable": 0, "node_down": 0, "object_store_unavailable": 0,
+		"node_config_store_unreachable": 0, "node_down": 0, "object_store_unavailable": 0, "checkpoint_failing": 0,
 	}
 	for _, problem := range status.ListProblems() {
 		problemCounts[problem.Code]++

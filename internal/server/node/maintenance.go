@@ -56,11 +56,13 @@ func (n *Node) runGarbageCollector(ctx context.Context, journal cluster.JournalI
 // runCheckpoints saves the state within interval of each change, such as a flush whose node has stopped before its checkpoint.
 // It does not depend on the collector, which can be suspended.
 func (n *Node) runCheckpoints(ctx context.Context, interval time.Duration) {
+	defer n.diagnostics.RecordCheckpoint(nil) // Another node takes this task over.
 	n.scheduler.Repeat(ctx, interval, func() {
 		state, err := configstore.CompleteState(ctx, n.configStore.Snapshot(), n.configStore.ReadState)
 		if err == nil {
 			err = n.rootSaver.saveRevision(ctx, state.GetLastChangeRevision())
 		}
+		n.diagnostics.RecordCheckpoint(err)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot save a checkpoint; retrying", "error", err)
 		}

@@ -34,10 +34,10 @@ const (
 type Recorder struct {
 	scheduler task.Scheduler
 
-	configStore, objectStore, storeWrites, garbageCollection failureCounter
-	lastRefusal                                              atomic.Pointer[writeRefusal]
-	isExpiryLate                                             atomic.Bool
-	unmigratedRangeCount                                     atomic.Uint32
+	configStore, objectStore, storeWrites, garbageCollection, checkpoints failureCounter
+	lastRefusal                                                           atomic.Pointer[writeRefusal]
+	isExpiryLate                                                          atomic.Bool
+	unmigratedRangeCount                                                  atomic.Uint32
 }
 
 // NewRecorder returns a Recorder without failures.
@@ -152,6 +152,9 @@ func (r *Recorder) AddToStatus(status *pb.NodeStatus) {
 		status.GarbageCollectionError = err.Error()
 		status.IsGarbageCollectionSuspended = errors.Is(err, gc.ErrSuspended)
 	}
+	if err := r.checkpoints.getPersistentError(); err != nil {
+		status.CheckpointError = err.Error()
+	}
 	status.IsExpiryLate, status.UnmigratedRangeCount = r.isExpiryLate.Load(), r.unmigratedRangeCount.Load()
 	refusal := r.lastRefusal.Load()
 	if refusal != nil && r.scheduler.Since(refusal.time) < ingest.RateWindow && status.GetRecentPointsPerSecond() == 0 {
@@ -164,6 +167,9 @@ func (r *Recorder) RecordUnmigratedRanges(count int) { r.unmigratedRangeCount.St
 
 // RecordCollection takes the result of a cycle of the garbage collector.
 func (r *Recorder) RecordCollection(err error) { r.garbageCollection.recordResult(err) }
+
+// RecordCheckpoint takes the result of an attempt to save a checkpoint.
+func (r *Recorder) RecordCheckpoint(err error) { r.checkpoints.recordResult(err) }
 
 // RecordExpiryClock takes the result of a comparison of the expiry clock with the wall clocks.
 func (r *Recorder) RecordExpiryClock(isLate bool) { r.isExpiryLate.Store(isLate) }
