@@ -36,3 +36,8 @@ and all other ranges must stay available. In the second they should refuse. A ch
 Nothing that was stored names `s3://z`, so the same argument holds.
 
 In both second histories the error is explicit, and the original still has x. Copying x back repairs the range.
+
+## Review
+
+A second reading confirmed both pairs. The server's identity is no evidence either: a store behind one DNS name can legitimately change its addresses, its certificate and the entity tags of its objects.
+The remainder is therefore an assumption in `docs/guarantees.md`, and `TestIncompleteCopy` tests it as documented behavior.
