@@ -98,6 +98,9 @@ func (c *finalizeCommand) checkBlockers(blockers clusterstatus.FinalizationBlock
 		return errors.New("the config store did not list the servers in time; run the command again")
 	case len(blockers.Outdated) > 0:
 		return fmt.Errorf("upgrade these servers first:\n  %s", strings.Join(blockers.Outdated, "\n  "))
+	case len(blockers.Unconfirmed) > 0:
+		return fmt.Errorf("these nodes have not confirmed their object store; check 'phasordb status' and their logs:\n  %s",
+			strings.Join(blockers.Unconfirmed, "\n  "))
 	case len(blockers.Unreachable) > 0 && !c.IgnoreUnreachable:
 		return fmt.Errorf("these servers do not report their version; start them, or pass --ignore-unreachable if the cluster can run without them:\n  %s",
 			strings.Join(blockers.Unreachable, "\n  "))

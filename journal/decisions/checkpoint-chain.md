@@ -56,3 +56,21 @@ The link needs one arbiter, so a cluster with a store in each site must put it i
 - The first tracker assigned `released, waiting = waiting[0].state, slices.Delete(waiting, 0, 1)`. The call runs before the index expression, so replicas freed by the next state.
   The simulation's new check, that nothing is freed above the head, failed in its third seed.
 - A listing of a directory could miss both the old and the new link, if one replaced the other between `ReadDir` and `Stat`. A writer would then have skipped the comparison. The listing now reads the directory again when an entry vanishes.
+
+## What an independent test found
+
+| Fault | Effect | Change |
+| --- | --- | --- |
+| An upgraded node that started during an outage of the store never tested the conditional put | `finalize` succeeded on a store that can hold no chain, so the cluster could neither free space nor roll back | Before format version 5, the confirmation of the store includes that test, and an unconfirmed node blocks the finalization |
+| A failed attempt stayed in etcd | The first flush after an outage waited 1 s for it | The node records the failure |
+| The wait for an attempt was twice the node's last checkpoint, and restarted with each new attempt (found by reading) | After a checkpoint that lasted through an outage of 40 s, a killed saver would delay the release by 80 s | The wait ends after 10 s without progress |
+| With an abandoned fence, the status had only `gc_failing` | It warned that the object store grows, while the journal filled | The problem `checkpoint_failing` |
+
+`test/faulttest/checkpoint_test.go` has those cases. It also kills and pauses the saver while its link is in transit, loses the replies of links on MinIO and SeaweedFS, and damages the head. Those found no fault.
+
+**A duplicate of a flush after a rollback** is argued, not modelled. A node repeats the transaction only while it has no reply, and until then its flush is unsettled, so the collector keeps its objects.
+If the head has the flush, it also has a later marker that the new history lacks, so the chain refuses that history. Otherwise the duplicate is an ordinary flush, whose records are unfreed.
+The argument fails if a proxy holds a copy of an answered transaction through the rollback and a later collection.
+
+**L3 before the finalization stays.** A replica of 0.4.0 frees by etcd alone, and a node of 0.4.0 records no checkpointed revision, so the rule cannot hold while either may run.
+The finalization is the moment at which they no longer can, and it now follows within an hour.

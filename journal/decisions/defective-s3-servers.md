@@ -31,3 +31,9 @@ Static keys and SSO still use the library.
 | SeaweedFS 4.18 | One wins, but each concurrent put of a key waits about 1 s for a lock. A first test with 30 rounds of 8 writers made the suite take 287 s. Its issue 8800 shows that 4.16 let all of them win, which no sequential probe detects |
 
 On both, a put whose reply is lost is retried and gets status 412 for its own object. Puts are not hedged. In one of the first two runs on SeaweedFS, a listing of 2,100 objects had a further name. The test did not print it, and the cause is unknown.
+
+Six further listings of that kind, through a proxy that logged each repeated or unexpected key, had none. Neither had 84 listings of partial prefixes and emptied directories, and no reply had `CommonPrefixes`.
+The cause stays unknown. A repeated key or a directory's key is skipped, so neither would make a listing fail.
+
+A proxy that removes `If-None-Match` does not make the server ignore the condition. The header is signed, so the server denies the request, and nodes took that for an outage and ran.
+The check now sends a plain put after a denial. If that succeeds and the conditional put is denied again, the store is refused.

@@ -6,11 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 )
 
@@ -51,6 +55,44 @@ func TestHistoryHoldsThroughAnObjectStoreOutageAnEtcdRollbackAndARestore(t *test
 	s.replaceConfigStore()
 	endOutage()
 	s.finish()
+}
+
+func TestRollbackOfEtcdUnderLoadWithTwoJournalGroups(t *testing.T) {
+	for name, savesCheckpoints := range map[string]bool{"with-checkpoints": true, "without-checkpoints": false} {
+		t.Run(name, func(t *testing.T) {
+			config := makeConfig(frequentFlushes)
+			config.Restart, config.JournalGroupCount = true, 2
+			s := startScenario(t, config)
+			s.waitUntil(recoveryTimeout, s.flushNodes)
+			s.waitForCheckpoint()
+			checkpoints := filepath.Join(s.cluster.GetObjectDirectory(), checkpoint.Prefix)
+			if !savesCheckpoints {
+				s.require(os.Chmod(checkpoints, 0o550))
+			}
+			coordinators := s.cluster.ListNames(localcluster.RoleCoordinator)
+			for _, name := range coordinators {
+				s.require(s.cluster.CopyDisk(name))
+			}
+			s.killOwner(node1)
+			s.restart(node1)
+			s.waitForService()
+			s.waitUntil(recoveryTimeout, s.flushNodes)
+
+			endOutage := s.clients.BeginOutage()
+			s.kill(coordinators...)
+			lostRevision := s.config.Snapshot().Revision
+			for _, name := range coordinators {
+				s.require(s.cluster.RollBackDisk(name))
+			}
+			s.require(os.Chmod(checkpoints, 0o750))
+			s.restart(coordinators...)
+			s.raiseRevision(2 * lostRevision)
+			time.Sleep(blockedDuration) // The garbage collector has several cycles, unless its node notices the rollback.
+			s.replaceConfigStore()
+			endOutage()
+			s.finish()
+		})
+	}
 }
 
 func (s *scenario) raiseRevision(minRevision int64) {

@@ -49,7 +49,7 @@ func (a AutomaticFinalization) Run(ctx context.Context) {
 		for _, server := range blockers.Upgraded {
 			isUpgraded[server] = true
 		}
-		isDue := !isBlocked && !blockers.IsStale && len(blockers.Unreachable) == 0 && a.Scheduler.Since(upgradeTime) >= a.Delay
+		isDue := !isBlocked && !blockers.IsStale && len(blockers.Unreachable)+len(blockers.Unconfirmed) == 0 && a.Scheduler.Since(upgradeTime) >= a.Delay
 		if isDue && a.FinalizeUnlessHeld(ctx) == nil && a.GetState().Permits(cluster.NewestFormatVersion) { // It fails only when ctx ends.
 			slog.Info("the upgrade is finalized, so older releases can no longer run", "format_version", cluster.NewestFormatVersion)
 		} else if !a.Scheduler.Sleep(ctx, min(a.Delay/probesPerDelay, maxVersionProbeInterval)) {

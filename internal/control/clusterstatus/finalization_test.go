@@ -16,6 +16,7 @@ func TestAutomaticFinalization(t *testing.T) {
 	upgraded := FinalizationBlockers{Upgraded: []string{"a", "b"}}
 	outdated := FinalizationBlockers{Upgraded: []string{"a"}, Outdated: []string{"b runs the version 0.4.0"}}
 	silent := FinalizationBlockers{Upgraded: []string{"a"}, Unreachable: []string{"b"}}
+	unconfirmed := FinalizationBlockers{Upgraded: []string{"a", "b"}, Unconfirmed: []string{"b"}}
 	stale := FinalizationBlockers{IsStale: true}
 	const phaseDuration = 25 * time.Minute
 	for name, test := range map[string]struct {
@@ -31,6 +32,7 @@ func TestAutomaticFinalization(t *testing.T) {
 		"SilentFromTheStart":   {phases: []FinalizationBlockers{silent, stale}, expectedTime: 110 * time.Minute},
 		"LostProbes":           {phases: []FinalizationBlockers{upgraded, silent}, expectedTime: time.Hour},
 		"SilentWhenDue":        {phases: []FinalizationBlockers{upgraded, upgraded, silent, stale}, expectedTime: 100 * time.Minute},
+		"UnconfirmedWhenDue":   {phases: []FinalizationBlockers{upgraded, upgraded, unconfirmed}, expectedTime: 75 * time.Minute},
 		"Held":                 {holdDuration: 3 * time.Hour, expectedTime: 3 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {

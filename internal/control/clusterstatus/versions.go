@@ -46,8 +46,10 @@ type FinalizationBlockers struct {
 	Outdated []string
 	// Unreachable servers did not report their version. They have the same descriptions as in Upgraded.
 	Unreachable []string
-	// Upgraded servers support the target version, and block nothing.
+	// Upgraded servers support the target version.
 	Upgraded []string
+	// Unconfirmed nodes have not yet shown that their object store supports the target version.
+	Unconfirmed []string
 	// IsStale means that servers may be missing from both lists.
 	IsStale bool
 
@@ -87,6 +89,11 @@ func (o *observation) findFinalizationBlockers(target cluster.FormatVersion) Fin
 	}
 	for _, node := range o.listNodes() {
 		blockers.checkServer("node "+node.Name, node.Address, node.ProgramVersion)
+	}
+	for _, journal := range o.state.ListOpenJournals() {
+		if o.nodes[journal.ID].GetPendingConfirmation() != nil {
+			blockers.Unconfirmed = append(blockers.Unconfirmed, describeServer("node "+journal.Node, journal.Address))
+		}
 	}
 	for _, node := range o.listNodesWithoutJournal() {
 		blockers.addUnreachable("node "+node.Name, node.Address)

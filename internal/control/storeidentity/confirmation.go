@@ -68,6 +68,12 @@ func (c *Confirmation) Answer(ctx context.Context, request *pb.FindProbeRequest)
 // Attempt returns nil once the object store is confirmed.
 func (c *Confirmation) Attempt(ctx context.Context) error {
 	state := c.dependencies.ConfigStore.Snapshot()
+	// A finalization requires confirmed nodes, so it cannot end the rollback of a cluster whose store holds no chain.
+	if check := c.dependencies.CheckConditionalPut; check != nil && !state.Permits(cluster.FormatVersion5) {
+		if err := check(ctx); err != nil {
+			return err
+		}
+	}
 	isOldest := state.IsOldestOpen(c.journal)
 	confirmedBy, err := c.findConfirmedPeer(ctx, c.choosePeers(state, isOldest), isOldest)
 	var previousLocations []string

@@ -56,6 +56,8 @@ type Dependencies struct {
 	Locations        LocationRegistry
 	// LocationDigest is the result of DigestLocation, or empty if Objects has no URL.
 	LocationDigest string
+	// CheckConditionalPut is checkpoint.Chain.CheckStore for Objects. It may be nil.
+	CheckConditionalPut func(context.Context) error
 }
 
 // RequireCheckpoint returns ErrWrongStore unless objects has a checkpoint. A

@@ -187,6 +187,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	}
 	n.expiryClock = newExpiryClock(n.scheduler, n.objects)
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
+	n.identity.CheckConditionalPut = n.rootSaver.chain.CheckStore
 	n.snapshots = snapshot.NewService(snapshot.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		WaitUntilWritable: n.waitUntilWritable, ResolveTicket: n.resolveTicket, SaveCheckpoint: n.saveCheckpoint,

@@ -28,7 +28,7 @@ func (n *Node) checkObjectStore(ctx context.Context) error {
 		checkContext, cancel := n.scheduler.WithTimeout(ctx, checkpointTimeout)
 		err := storeidentity.CheckContents(checkContext, n.identity)
 		if err == nil {
-			// Other failures do not delay the start, because the first link repeats this check.
+			// Other failures do not delay the start, because the confirmation or the first link repeats this check.
 			if conditionError := n.rootSaver.chain.CheckStore(checkContext); errors.Is(conditionError, objectstore.ErrNoConditionalPut) {
 				cancel()
 				return conditionError

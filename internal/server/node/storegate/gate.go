@@ -83,7 +83,7 @@ func (g *Gate) RequireReadable(ctx context.Context) error {
 }
 
 // Confirm returns nil when the gate opens or ctx ends. It passes its success and its persistent failures to recordResult.
-// It fails with storeidentity.ErrWrongStore, or with ErrIsolated while isAwaited reports that others wait for this node.
+// It fails with storeidentity.ErrWrongStore or objectstore.ErrNoConditionalPut, or with ErrIsolated while isAwaited reports that others wait for this node.
 func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited func() bool) error {
 	g.hasBegun.Store(true)
 	timeout, delay := minConfirmationTimeout, minConfirmationDelay
@@ -99,7 +99,7 @@ func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited 
 			}
 			return nil
 		}
-		if errors.Is(err, storeidentity.ErrWrongStore) {
+		if errors.Is(err, storeidentity.ErrWrongStore) || errors.Is(err, objectstore.ErrNoConditionalPut) {
 			return err
 		}
 		if ctx.Err() != nil {
