@@ -75,7 +75,7 @@ func (f *flush) flushRangeDeferring(ctx context.Context, update RangeUpdate) ([]
 		update.Deltas = d.applied
 		root, err := f.flushRange(ctx, update)
 		if err == nil {
-			return d.storeRemainder(ctx, root)
+			return d.storeRemainder(root)
 		}
 		if !series.HasCode(err, series.CodeDataLoss) || len(d.applied) == 0 || len(d.stored) >= maxDeferredBlobs {
 			return nil, err
@@ -100,7 +100,7 @@ func (d *deferral) loadOldestBlobs(ctx context.Context) error {
 	for sizeBytes := 0; d.attemptedCount < len(d.stored) && sizeBytes < maxAppliedDeferredBytes; d.attemptedCount++ {
 		sizeBytes += int(d.stored[d.attemptedCount].Length)
 	}
-	d.applied, err = loader.LoadDeferredDeltas(d.stored[:d.attemptedCount])
+	d.applied, err = loadAppliedDeltas(loader, d.stored[:d.attemptedCount], d.stored[d.attemptedCount:])
 	if series.HasCode(err, series.CodeDataLoss) {
 		d.applied, d.attemptedCount = map[series.StreamID][]memtable.Delta{}, 0
 	} else if err != nil {
@@ -177,7 +177,7 @@ func (d *deferral) omitDamagedStreams(damage error) {
 }
 
 // storeRemainder returns encodedRoot, which holds d.applied, with all other mutations as its deferred blobs.
-func (d *deferral) storeRemainder(ctx context.Context, encodedRoot []byte) ([]byte, error) {
+func (d *deferral) storeRemainder(encodedRoot []byte) ([]byte, error) {
 	if len(d.stored) == 0 && len(d.applied) == len(d.update.Deltas) {
 		return encodedRoot, nil
 	}
@@ -197,9 +197,6 @@ func (d *deferral) storeRemainder(ctx context.Context, encodedRoot []byte) ([]by
 	}
 	root, err := treeformat.ParseRoot(encodedRoot)
 	if err != nil {
-		return nil, err
-	}
-	if err := d.propagateDroppedSpans(ctx, blobs); err != nil {
 		return nil, err
 	}
 	d.flush.replaceDeferredList(&root, d.stored, blobs)

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -11,26 +10,24 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestUndoOmitsExposedValuesIfALaterFlushAppliesTheDeletion(t *testing.T) {
-	expected := series.Points{Times: []int64{0, 2, 4, 5, 7}, Values: []float64{1, 3, 3, 4, 1}}
-	checkRaw(t, undoAfterDroppedWrite(t, series.RunID{}), series.AllTime, expected)
-}
-
-func TestKnownIssueUndoRestoresExposedValueBesideARun(t *testing.T) {
-	points, err := undoAfterDroppedWrite(t, series.MakeRunID(1, 1)).ReadAt(t.Context(), []int64{2})
-	require.NoError(t, err)
-	if points.Values[0] == 1 {
-		err = errors.New("the value that the dropped write had replaced is preferred")
+	for name, laterRun := range map[string]series.RunID{"OrdinaryWrite": {}, "Run": series.MakeRunID(1, 1)} {
+		t.Run(name, func(t *testing.T) {
+			expected := series.Points{Times: []int64{0, 2, 4, 5, 7}, Values: []float64{1, 3, 3, 4, 1}}
+			checkRaw(t, undoAfterDroppedWrite(t, laterRun, series.AllTime), series.AllTime, expected)
+		})
 	}
-	expectedfailure.RequireFailure(t, err, "had replaced is preferred")
+	t.Run("OutsideTheDeletion", func(t *testing.T) {
+		expected := series.Points{Times: []int64{0, 1, 2, 4, 5, 6, 7}, Values: []float64{1, 1, 3, 3, 4, 1, 1}}
+		checkRaw(t, undoAfterDroppedWrite(t, series.MakeRunID(1, 1), series.Interval{Start: 2, End: 6}), series.AllTime, expected)
+	})
 }
 
 // undoAfterDroppedWrite writes the value 1, drops the deferred write of 2, and writes 3 and 4 in laterRun.
-// A later flush applies their deletion, which it then undoes.
-func undoAfterDroppedWrite(t *testing.T, laterRun series.RunID) *treeread.Reader {
+// A later flush applies the deletion of the interval deleted, which it then undoes.
+func undoAfterDroppedWrite(t *testing.T, laterRun series.RunID, deleted series.Interval) *treeread.Reader {
 	r, id, random := newTestRange(t, defaultShape), testIDs[0], rand.New(rand.NewPCG(1, 2))
 	writeAndFlush := func(value float64, times ...int64) {
 		var run series.RunID
@@ -54,7 +51,7 @@ func undoAfterDroppedWrite(t *testing.T, laterRun series.RunID) *treeread.Reader
 	exceedFlushLimit()
 	writeAndFlush(4, 5)
 	exceedFlushLimit()
-	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime})
+	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: deleted})
 	r.flushDeferring()
 	restore()
 	blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
@@ -67,20 +64,4 @@ func undoAfterDroppedWrite(t *testing.T, laterRun series.RunID) *treeread.Reader
 	}
 	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
 	return r.openStream(id)
-}
-
-func TestOnlyGapsWithAPointOrDamageAreOccupied(t *testing.T) {
-	const end = 3 * treeread.RawBatchPoints * 10
-	r, id := newTestRange(t, defaultShape), testIDs[0]
-	r.write(id, makeRun(0, 10, end/10+2, func(int) float64 { return 1 }))
-	r.flushDeferring()
-	times := []int64{0, 10, 30, end, end + 10}
-	gaps, err := listOccupiedGaps(t.Context(), r.openStream(id), times)
-	require.NoError(t, err)
-	require.Equal(t, []series.Interval{{Start: 11, End: 30}, {Start: 31, End: end}}, gaps)
-
-	r.damageBlob(r.findFirstLeaf(id).Pointer)
-	gaps, err = listOccupiedGaps(t.Context(), r.openStream(id), times[:3])
-	require.NoError(t, err)
-	require.Equal(t, []series.Interval{{Start: 1, End: 10}, {Start: 11, End: 30}}, gaps)
 }

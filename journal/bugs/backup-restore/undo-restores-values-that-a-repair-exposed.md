@@ -14,3 +14,12 @@ The flush before a repair can apply a damaged blob from the cache. The command t
 
 **What remains.** If the deferred list itself is damaged, the flush before the repair fails for that range. It also skips a range whose replay takes over 10 s. The deletion then counts as one after the repair,
 and its undo restores the exposed values. `TestUndoOfAnUnflushedDeletionOmitsWhatADroppedListHadReplaced` is an expected failure.
+
+## A run beside the exposed value
+
+Passing on the span without the times of later writes assumed that a later write replaces the exposed value. A run only adds a version, so the undo restored both (W24).
+Passing on those times too would omit the run's intact points, and disabling the undo would omit all points of the deletion.
+
+The flush now reads the intervals of the deletions that remain deferred. Where those cover the span, it applies a permanent deletion at the position of the dropped blob.
+No query returns those points, and the tree to which the later undo record refers has only the later writes. Nothing is passed on, and `dropped_spans.go` shrank from 105 lines to 56.
+A damaged blob among those deletions keeps the range's writes deferred until its repair, as a damaged older blob does.
