@@ -97,6 +97,10 @@ The tree's property tests have six more seeds with runs, which also cover copies
 `TestRunsMatchAModel` compares real processes with a model, through concurrent runs, writes, deletions, undos, preferences, snapshots, a resuming subscriber, and kills of
 an owner and its successor. It found no difference in the review. A client of 0.4.0 read and subscribed to the preferred values, and nodes of 0.4.0 answered the queries of runs correctly.
 
+A second review preferred 400,000 points of 20,000 streams, and 18 million points of 6 streams, on real processes. It killed or paused an owner meanwhile, or killed all nodes, and every point then had the expected run.
+A live subscriber of three lagging runs matched the queries after 12 preferences and a kill. Two results contradicted the manual, which now states them: a preference had not failed after 150 s
+of refused flushes, and a snapshot during a preference had a part of it.
+
 ## Lines
 
 The store only gains code here: about 1,450 lines without tests, of which 1,230 are in new files. The estimate was 1,000. Subscriptions take 270 of them, and the Go client 150.

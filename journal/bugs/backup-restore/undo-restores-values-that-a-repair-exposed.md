@@ -21,5 +21,5 @@ Passing on the span without the times of later writes assumed that a later write
 Passing on those times too would omit the run's intact points, and disabling the undo would omit all points of the deletion.
 
 The flush now reads the intervals of the deletions that remain deferred. Where those cover the span, it applies a permanent deletion at the position of the dropped blob.
-No query returns those points, and the tree to which the later undo record refers has only the later writes. Nothing is passed on, and `dropped_spans.go` shrank from 105 lines to 56.
+No query returns those points, and the tree to which the later undo record refers has only the later writes. Nothing is passed on, and `dropped_spans.go` shrank from 101 lines to 56.
 A damaged blob among those deletions keeps the range's writes deferred until its repair, as a damaged older blob does.
