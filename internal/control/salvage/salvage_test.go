@@ -206,6 +206,11 @@ func TestSavePoints(t *testing.T) {
 			r.damageBlobs(damagedByte)
 		}
 	})
+	t.Run("leaf with outdated predecessors", func(t *testing.T) {
+		r, _, top := newRange(t)
+		damageFirstLeaf(r, top)
+		require.Equal(t, saved{".:a": {formatTime(0): "2", formatTime(1): "5", formatTime(2): "5", formatTime(3): "5"}}, r.savePoints())
+	})
 	t.Run("deferred list", func(t *testing.T) {
 		r, _, top := newRange(t)
 		damageFirstLeaf(r, top)
