@@ -39,3 +39,15 @@ A lower `GOMAXPROCS` for the servers was a wrong guess: an idle instrumented clu
 
 One health check of a ready coordinator took 30 s, with eight instrumented clusters in one test process. Another process reached that coordinator, so the
 suspected cause is starvation of the test process. It has not recurred with four clusters.
+
+## Running each cluster test once
+
+The suite later grew to 26 minutes, and `go test ./...` to 9 minutes on 2 cores. Half of the latter was the simulation's scripted scenarios and etcd's real elections.
+
+| Change | Result |
+| --- | --- |
+| Those scenarios and elections, and one test of memory, get the tag `e2e`. CI runs the scenarios as a step of their own | With the tests of format version 5 added, `go test ./...` took 231 s on 2 idle cores, once compiled. The changes were not timed separately |
+| Cluster tests run only with the race detector, apart from the one whose limits are stricter without it | The pool of CPUs serves one run instead of two. No assertion is lost, but the interleavings of the faster binary are |
+| Checks of intermittent bugs repeat until the bug shows | Each of the seven showed in its first attempt. They used to pass with and without their bug |
+
+The fault tests are now the longest package: 1,150 s with the race detector on a busy host, four clusters at a time.
