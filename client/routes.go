@@ -79,7 +79,7 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 		return nil, series.Errorf(series.CodeUnavailable, "server belongs to cluster %016x, expected %016x", update.ClusterId, merged.clusterID)
 	}
 	formerNames := merged.formerNames
-	if received := formernames.Record(update.FormerNames); received.GetPhase() > formerNames.GetPhase() {
+	if received := formernames.Record(update.FormerNames); received.Supersedes(formerNames) {
 		formerNames = received
 	}
 	routes, err := merged.routes.Merge(update)

@@ -21,3 +21,15 @@ func SetFormerNames(record formernames.Record) Decision {
 		return []Step{{Settings: &next}}, nil
 	}
 }
+
+// AddNameFeatures adds features to the record. It has no effect before the phase formernames.Listed.
+func AddNameFeatures(features formernames.Features) Decision {
+	return func(state *State) ([]Step, error) {
+		next := state.Settings
+		if next.FormerNames.MayHave(features) {
+			return nil, nil
+		}
+		next.FormerNames = next.FormerNames.WithFeatures(features)
+		return []Step{{Settings: &next}}, nil
+	}
+}

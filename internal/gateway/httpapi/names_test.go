@@ -4,7 +4,6 @@ package httpapi
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,7 +18,6 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestNames(t *testing.T) {
@@ -115,6 +113,7 @@ func testPlacementKeys(t *testing.T, s *testServer) {
 	s.expectRows(t, map[string]string{`raw?quantity="north::pmu1/V"`: "1,100", `raw?quantity="pmu2::V"`: "2,100", "raw?stream=north::unknown": ""})
 	literal := fmt.Sprintf(`{"streams":[{"name":"pmu2::V","id":%q,"times":[1],"values":[1]}]}`, series.LiteralID("pmu2::V"))
 	require.Contains(t, s.requireStatus(t, "POST /v1/write", literal, http.StatusServiceUnavailable), "as release 0.4.0 did")
+	s.expectRows(t, map[string]string{"raw?id=" + series.LiteralID("pmu2::V").String(): ""}) // See the assumptions in docs/guarantees.md.
 }
 
 func testTagComparisons(t *testing.T, s *testServer) {
@@ -178,23 +177,19 @@ func testPipelinedSharedSuffix(t *testing.T, s *testServer) {
 	}
 }
 
-func TestKnownIssueNames(t *testing.T) {
-	s := startTestServer(t, localcluster.Config{NodeCount: 1})
-	t.Run("OnlyTheStatusStreamHasItsOwnID", func(t *testing.T) {
-		s.writeStream(t, "pmu/V", "", "1,2", "100,0")
-		s.writeStream(t, "pmu/status@"+uuid.NewString(), "", "1,2", "0,32768")
-		var err error
-		if status, reply := s.send(t, `GET /v1/raw?quantity=%22pmu/V%22`, ""); status == http.StatusOK && strings.Contains(reply, "[100,0]") {
-			err = fmt.Errorf("the result has the flagged sample: %s", reply)
-		}
-		expectedfailure.RequireFailure(t, err, "has the flagged sample")
-	})
-	t.Run("KeyedStreamByItsLiteralID", func(t *testing.T) {
-		s.writeStream(t, "north::V", "", "1", "100")
-		var err error
-		if points, readError := s.client.Raw(t.Context(), series.LiteralID("north::V"), series.AllTime); readError == nil && len(points.Times) == 0 {
-			err = errors.New("the ID that release 0.4.0 derives has no points")
-		}
-		expectedfailure.RequireFailure(t, err, "has no points")
-	})
+// TestOnlyTheStatusStreamHasItsOwnID needs a cluster for each form of the write, because only the first one changes its settings.
+func TestOnlyTheStatusStreamHasItsOwnID(t *testing.T) {
+	for form, identity := range map[string]string{
+		"Suffix": fmt.Sprintf(`"name":"pmu/status@%s"`, uuid.New()), "ID": fmt.Sprintf(`"name":"pmu/status","id":%q`, uuid.New()),
+	} {
+		t.Run(form, func(t *testing.T) {
+			s := startTestServer(t, localcluster.Config{NodeCount: 2})
+			s.writeStream(t, "pmu/V", "", "1,2", "100,0")
+			s.writeWithOwnID(t, "pmu/thermostat")
+			require.False(t, s.client.MayHaveOwnStatusStreams())
+			s.requireStatus(t, "POST /v1/write", `{"streams":[{`+identity+`,"times":[1,2],"values":[0,32768]}]}`, http.StatusOK)
+			s.expectRows(t, map[string]string{`raw?quantity="pmu/V"`: "1,100"})
+			require.Contains(t, s.requireStatus(t, "GET /v1/windows?width=10&stream=pmu/V", "", http.StatusOK), `"count":[1]`)
+		})
+	}
 }

@@ -1,7 +1,7 @@
 // Package formernames records the stream names that a release up to 0.4.0 stored, and that now have a syntax:
 // KEY::REST and NAME@UUID. Those releases gave them their series.LiteralID, and they keep it.
 //
-// Invariant: a cluster stores one Record, once, after which no such stream is created. So a client
+// Invariant: a cluster stores the names of its Record once, after which no such stream is created. So a client
 // resolves names from its copy of the Record, and a name never has both a literal and a derived stream.
 package formernames
 
@@ -13,6 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -59,7 +60,8 @@ type Features byte
 
 // The features.
 const (
-	// OwnStatusStreams have IDs of their own, and names by which they were found as the status streams of any others.
+	// OwnStatusStreams have IDs of their own, and names by which they are found as the status streams of any others.
+	// A listed cluster adds this feature before it accepts its first such stream.
 	OwnStatusStreams Features = 1 << iota
 	// InfluxOrganizations have OrganizationTag, and no organization in their names.
 	InfluxOrganizations
@@ -82,6 +84,11 @@ func FindFeatures(stream series.Stream) (features Features) {
 		features |= InfluxOrganizations
 	}
 	return features
+}
+
+// IsOwnStatusStream reports whether only a search of all ranges finds stream as the status stream of another.
+func IsOwnStatusStream(stream series.Stream) bool {
+	return statusname.IsCandidate(stream.BaseName()) && stream.HasOwnID() && !IsFormer(stream)
 }
 
 // ComputeFingerprint returns the form in which a Record has id.
@@ -139,9 +146,32 @@ func (r Record) Contains(id series.StreamID) bool {
 	return isFound
 }
 
-// MayHave reports whether a stream from before format version 5 can have one of features.
+// MayHave reports whether a stream can have one of features.
 func (r Record) MayHave(features Features) bool {
 	return r.GetPhase() < Listed || Features(r[1])&features != 0
+}
+
+// WithFeatures returns r with features added. The phase of r must be Listed or TooMany.
+func (r Record) WithFeatures(features Features) Record {
+	return Record([]byte{r[0], r[1] | byte(features)}) + r[headerBytes:]
+}
+
+// Supersedes reports whether r has a later phase than other, or the same one and a further feature.
+func (r Record) Supersedes(other Record) bool {
+	if phase := r.GetPhase(); phase != other.GetPhase() || phase < Listed {
+		return phase > other.GetPhase()
+	}
+	return r[1]&^other[1] != 0
+}
+
+// CheckOwnStatusWrite takes a stream for which IsOwnStatusStream is true, and fails if queries could later miss it.
+// The listing finds each stream of the phase Unfinalized. The error is retryable.
+func (r Record) CheckOwnStatusWrite(stream series.Stream) error {
+	if r.GetPhase() != Listing && r.MayHave(OwnStatusStreams) {
+		return nil
+	}
+	return series.Errorf(series.CodeUnavailable,
+		"stream %q: the config store has not yet recorded that the cluster has a status stream with an ID of its own", stream.Name)
 }
 
 // CheckLiteralWrite takes a stream for which IsFormer is true, and fails if a mutation could create a second stream with its name.

@@ -32,6 +32,23 @@ func TestRecord(t *testing.T) {
 		require.Equal(t, MaxNameCount, record.CountNames())
 		require.True(t, record.Contains(series.IDFromName(fmt.Sprint("k::", MaxNameCount-2))))
 	})
+	t.Run("OwnStatusStreams", func(t *testing.T) {
+		listed := NewRecord(makeFingerprints("k::", 1), nil, OwnIDs)
+		extended := listed.WithFeatures(OwnStatusStreams)
+		require.Equal(t, NewRecord(makeFingerprints("k::", 1), nil, OwnIDs|OwnStatusStreams), extended)
+		history := []Record{"", InProgress, listed, extended}
+		for index, record := range history {
+			require.Equal(t, record == "" || record == extended, record.CheckOwnStatusWrite(series.Stream{}) == nil, index)
+			for otherIndex, other := range history {
+				require.Equal(t, index > otherIndex, record.Supersedes(other), "%d, %d", index, otherIndex)
+			}
+		}
+		for name, expected := range map[string]bool{"pmu/status": true, "STAT": true, "k::Status": true, "k::a/stat": true, "thermostat": false, "pmu/state": false} {
+			require.Equal(t, expected, IsOwnStatusStream(series.Stream{ID: series.StreamID{1}, Name: name}), name)
+			require.False(t, IsOwnStatusStream(series.Named(name)), name)
+			require.False(t, IsOwnStatusStream(series.Stream{ID: series.LiteralID(name), Name: name}), name)
+		}
+	})
 	t.Run("LiteralWrites", func(t *testing.T) {
 		stream := series.Stream{ID: series.LiteralID("k::0"), Name: "k::0"}
 		require.True(t, IsFormer(stream))

@@ -22,6 +22,9 @@ const (
 	nearParentLevels = 2
 )
 
+// lastParts end the name of a status stream, in the order of preference.
+var lastParts = []string{"status", "Status", "STATUS", "stat", "STAT"}
+
 // quotientPattern matches the parts of a name in which a slash is no separator: brackets, "df/dt" and "Hz/s".
 var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/dt|hz/s(ec)?)([^a-z/]|$)`)
 
@@ -52,6 +55,17 @@ func ListParentCandidates(name, unit string) (names []string) {
 	return slices.Insert(names, min(len(names), nearParentLevels*len(childNames)), childNames...)
 }
 
+// IsCandidate reports whether ListCandidates or ListParentCandidates can return name.
+func IsCandidate(name string) bool {
+	lastPart := name[strings.LastIndexByte(name, '/')+1:]
+	_, keyedPart, _ := strings.Cut(name, series.KeySeparator)
+	return slices.Contains(lastParts, lastPart) || slices.Contains(lastParts, keyedPart)
+}
+
 func listNames(prefix string) []string {
-	return []string{prefix + "status", prefix + "Status", prefix + "STATUS", prefix + "stat", prefix + "STAT"}
+	names := make([]string, len(lastParts))
+	for index, part := range lastParts {
+		names[index] = prefix + part
+	}
+	return names
 }

@@ -23,7 +23,7 @@ func refuseDuplicate(first, second series.Stream) error {
 // findRelatedStreams returns, for each of inputs, the first stream of listNames that exists, or else the zero value.
 //
 // A stream whose ID derives from its name has only such related streams, so it needs only their ranges. One with an ID of its own
-// can also have those whose base names match, and so can any stream of a cluster in which release 0.4.0 has stored such status streams.
+// can also have those whose base names match, and so can any stream of a cluster that has such status streams.
 func findRelatedStreams(ctx context.Context, source Source, inputs []*input, listNames relation, handleDuplicate duplicateHandler,
 ) ([]series.Stream, error) {
 	idByName := map[string]series.StreamID{}

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/retry"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -44,6 +45,26 @@ func (n *Node) recordFormerNames(inc *incarnation) {
 		slog.Warn("cannot list the stored names, so new names with :: or @UUID are refused; retrying", "error", err)
 		if !formerNamesBackoff.Wait(inc.ctx, n.scheduler, failureCount) {
 			return
+		}
+	}
+}
+
+// recordOwnStatusStreams adds the feature formernames.OwnStatusStreams when a write needs it. It follows recordFormerNames.
+func (n *Node) recordOwnStatusStreams(inc *incarnation) {
+	for n.scheduler.Select(task.Channels{inc.ownStatusRefused, inc.ctx.Done()}) == 0 {
+		for failureCount := 1; ; failureCount++ {
+			state, err := n.configStore.Update(inc.ctx, cluster.AddNameFeatures(formernames.OwnStatusStreams))
+			if err == nil {
+				err = n.saveCheckpoint(inc.ctx, state) // A restore must keep the feature.
+			}
+			if err == nil {
+				slog.Info("a status stream has an ID of its own, so queries of streams without a status stream search all ranges")
+				break
+			}
+			slog.Warn("cannot record that a status stream has an ID of its own; retrying", "error", err)
+			if !formerNamesBackoff.Wait(inc.ctx, n.scheduler, failureCount) {
+				return
+			}
 		}
 	}
 }

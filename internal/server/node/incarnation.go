@@ -29,6 +29,8 @@ type incarnation struct {
 	stop        context.CancelFunc
 	// nextGroup receives the journal group to which the node is asked to move.
 	nextGroup *mailbox[string]
+	// ownStatusRefused is that of ingest.SequencerConfig.
+	ownStatusRefused task.Signal
 
 	clock       *groupClock
 	health      *health.Monitor
@@ -47,6 +49,7 @@ type incarnation struct {
 
 func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	inc := &incarnation{scheduler: n.scheduler, configStore: n.configStore, journal: journal, nextGroup: newMailbox[string]()}
+	inc.ownStatusRefused = task.NewSignal()
 	inc.ctx, inc.stop = context.WithCancel(admission.WithController(context.Background(), n.admission))
 	inc.health = health.NewMonitor(health.Config{
 		Scheduler: n.scheduler, Network: n.network, Journal: journal, GetState: n.configStore.Snapshot,
@@ -65,7 +68,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	n.scheduler.Go(func() { n.runFlushCheckpoints(inc) })
 	n.scheduler.Go(func() { n.runExpiryClock(inc) })
 	n.scheduler.Go(func() { n.runSecondCopies(inc) })
-	n.scheduler.Go(func() { n.recordFormerNames(inc) })
+	n.scheduler.Go(func() { n.recordFormerNames(inc); n.recordOwnStatusStreams(inc) })
 	n.scheduler.Go(func() { inc.health.RunLoops(inc.ctx) })
 	n.scheduler.Go(func() { inc.health.RunTrial(inc.ctx, inc.writer) })
 	n.scheduler.Go(func() { inc.buffers.Run(inc.ctx) })
@@ -93,6 +96,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(n.groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
 		GetLatestTime:  inc.clock.getLatestTime, GetMedianTime: inc.clock.getMedianTime, ClockReady: inc.clock.ready, ReadRootMarks: n.trees.ReadMarks,
+		OwnStatusRefused: inc.ownStatusRefused,
 	})
 	inc.storeGate = storegate.New(n.identity, id, inc.ctx.Done())
 	inc.flushHealth = flush.NewHealth(n.scheduler)

@@ -34,6 +34,8 @@ type boundLayout struct {
 	memoryBytes int64
 	// formerStreams has the columns for which formernames.IsFormer is true.
 	formerStreams []series.Stream
+	// ownStatusStreams has those for which formernames.IsOwnStatusStream is true.
+	ownStatusStreams []series.Stream
 
 	// The Sequencer's mutex guards these fields.
 	servedVersion      uint64
@@ -88,6 +90,9 @@ func parseLayout(message *pb.Layout, rangeCount int) (*boundLayout, error) {
 		column.Stream = column.Stream.Copy()
 		if formernames.IsFormer(stream) {
 			layout.formerStreams = append(layout.formerStreams, column.Stream.ToSeries())
+		}
+		if formernames.IsOwnStatusStream(stream) {
+			layout.ownStatusStreams = append(layout.ownStatusStreams, column.Stream.ToSeries())
 		}
 		layout.streams = append(layout.streams, column.Stream)
 		layout.ids = append(layout.ids, stream.ID)

@@ -45,6 +45,8 @@ type SequencerConfig struct {
 	GetMedianTime func() int64
 	// ClockReady, unless nil, is closed when both times are valid. Deletions and HTTP requests wait for it.
 	ClockReady <-chan struct{}
+	// OwnStatusRefused is notified when a write needs the feature formernames.OwnStatusStreams.
+	OwnStatusRefused task.Signal
 }
 
 // Sequencer holds the ranges that a journal owns, and orders their writes with
