@@ -70,7 +70,7 @@ func (c *Client) MayHaveFormerOwnIDs() bool {
 	return c.routes.getTable().formerNames.MayHave(formernames.OwnIDs)
 }
 
-// MayHaveOwnStatusStreams reports whether a release up to 0.4.0 may have stored a status stream with an ID of its own.
+// MayHaveOwnStatusStreams reports whether the cluster may have a status stream with an ID of its own.
 func (c *Client) MayHaveOwnStatusStreams() bool {
 	return c.routes.getTable().formerNames.MayHave(formernames.OwnStatusStreams)
 }

@@ -85,6 +85,8 @@ Three findings stay open:
 - W26, a read by the literal ID of a keyed name. That ID is in another range than the stream, so a refusal needs a search of all ranges for each unknown ID.
 - S35, damaged metadata during the listing. To accept a former name meanwhile, its owner would have to read whether that stream exists.
 
+[A later entry](own-status-streams-and-literal-ids.md) narrows W25, and makes W26 an assumption.
+
 ## Lines
 
 | Part | Before | After |

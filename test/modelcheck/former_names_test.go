@@ -67,3 +67,48 @@ func TestFormerNames(t *testing.T) {
 		return Search(formerNameState{}, func(s formerNameState, visit Visitor[formerNameState]) { expandFormerNames(seeded, s, visit) })
 	})
 }
+
+// The model of the feature OwnStatusStreams has one such stream, whose owner's view of the config store can be stale.
+const (
+	acceptsDuringListing defect = "the owner accepts the stream during the listing"
+	acceptsBeforeFeature defect = "the owner accepts the stream while it adds the feature"
+
+	statusStreamIsUnrecorded = "the stream exists, and the record lacks the feature"
+)
+
+type ownStatusState struct {
+	phase, ownerPhase                         namePhase
+	hasStream, hasReply, isInReply, isRefused bool
+	hasFeature, ownerHasFeature               bool
+}
+
+func expandOwnStatus(seeded defect, s ownStatusState, visit Visitor[ownStatusState]) {
+	step := func(isEnabled bool, action string, apply func(next *ownStatusState)) {
+		if isEnabled {
+			next, violation := s, ""
+			if apply(&next); next.hasStream && next.phase == namesListed && !next.hasFeature {
+				violation = statusStreamIsUnrecorded
+			}
+			visit(action, next, violation)
+		}
+	}
+	isAccepted := s.ownerPhase == namesUnfinalized || s.ownerHasFeature ||
+		s.ownerPhase == namesListing && seeded == acceptsDuringListing || s.isRefused && seeded == acceptsBeforeFeature
+	step(s.phase == namesUnfinalized, "finalize", func(next *ownStatusState) { next.phase = namesListing })
+	step(true, "update the owner's view", func(next *ownStatusState) { next.ownerPhase, next.ownerHasFeature = s.phase, s.hasFeature })
+	step(isAccepted, "accept a write", func(next *ownStatusState) { next.hasStream = true })
+	step(!isAccepted, "refuse a write", func(next *ownStatusState) { next.isRefused = true })
+	step(s.ownerPhase == namesListing, "list", func(next *ownStatusState) { next.hasReply, next.isInReply = true, s.hasStream })
+	step(s.phase == namesListing && s.hasReply, "store the record", func(next *ownStatusState) { next.phase, next.hasFeature = namesListed, s.isInReply })
+	step(s.phase == namesListed && s.isRefused, "add the feature", func(next *ownStatusState) { next.hasFeature = true })
+}
+
+func TestOwnStatusStreams(t *testing.T) {
+	checkModel(t, map[defect]string{
+		"":                   "",
+		acceptsDuringListing: statusStreamIsUnrecorded,
+		acceptsBeforeFeature: statusStreamIsUnrecorded,
+	}, func(seeded defect) Result {
+		return Search(ownStatusState{}, func(s ownStatusState, visit Visitor[ownStatusState]) { expandOwnStatus(seeded, s, visit) })
+	})
+}

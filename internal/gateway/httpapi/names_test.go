@@ -11,13 +11,16 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestNames(t *testing.T) {
@@ -192,4 +195,20 @@ func TestOnlyTheStatusStreamHasItsOwnID(t *testing.T) {
 			require.Contains(t, s.requireStatus(t, "GET /v1/windows?width=10&stream=pmu/V", "", http.StatusOK), `"count":[1]`)
 		})
 	}
+}
+
+// staleSource is a client whose route watches have delivered no update since its cluster was empty.
+type staleSource struct{ *client.Client }
+
+func (staleSource) MayHaveOwnStatusStreams() bool { return false }
+
+func TestKnownIssueOwnStatusStreamWithStaleRoutes(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 1})
+	s.writeWithOwnID(t, "pmu/status")
+	findStatusStream := func(source quantity.Source) error {
+		return quantity.FindStatusStreams(t.Context(), source, []*quantity.Quantity{quantity.FromStream(series.Named("pmu/V"))}, true)
+	}
+	require.Eventually(t, s.client.MayHaveOwnStatusStreams, time.Minute, time.Millisecond)
+	require.NoError(t, findStatusStream(s.client))
+	expectedfailure.RequireFailure(t, findStatusStream(staleSource{s.client}), "has no status stream")
 }
