@@ -191,6 +191,7 @@ func TestOnlyTheStatusStreamHasItsOwnID(t *testing.T) {
 			s.writeWithOwnID(t, "pmu/thermostat")
 			require.False(t, s.client.MayHaveOwnStatusStreams())
 			s.requireStatus(t, "POST /v1/write", `{"streams":[{`+identity+`,"times":[1,2],"values":[0,32768]}]}`, http.StatusOK)
+			require.Eventually(t, s.client.MayHaveOwnStatusStreams, time.Minute, time.Millisecond) // See W25.
 			s.expectRows(t, map[string]string{`raw?quantity="pmu/V"`: "1,100"})
 			require.Contains(t, s.requireStatus(t, "GET /v1/windows?width=10&stream=pmu/V", "", http.StatusOK), `"count":[1]`)
 		})
