@@ -87,7 +87,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Subscriptions](decisions/subscriptions.md)
 - [Resumable catch-ups, and the load of subscribers](decisions/resumable-catch-ups.md)
 - [Resolve names without I/O, and derive keyed IDs by inverting the range hash](decisions/names-without-io.md)
-- [Record the first status stream with its own ID, and assume that an unknown ID is unwritten](decisions/own-status-streams-and-literal-ids.md)
+- [Record the first status stream with its own ID](decisions/own-status-streams-and-literal-ids.md)
 - [Correcting tags](decisions/tag-updates.md)
 - [The web page](decisions/web-page.md)
 

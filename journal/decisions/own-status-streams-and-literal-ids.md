@@ -1,4 +1,4 @@
-# Record the first status stream with its own ID, and assume that an unknown ID is unwritten
+# Record the first status stream with its own ID
 
 [Names without I/O](names-without-io.md) left two wrong answers, each with an expected-failure test. The options below were argued, and only the chosen one was built.
 
@@ -44,5 +44,5 @@ Nor does L show that its name has `::`. It looks like the ID of any plain name t
 | Search all ranges for each unknown ID of an unmarked request | The cluster as a whole can tell the histories apart in that way, because a keyed ID shares 60 bits with L. But each of those lookups would scan the metadata of all ranges, and fail with any one of them. |
 | Store a marker under L for each new name | Every keyed stream would depend on a second range, and it is a new stored format. |
 
-None is cheap, so the owner assumes the second history. `docs/guarantees.md` states that, and `docs/upgrading.md` has the step: upgrade readers before such names are used.
+None is cheap, so the owner assumes the second history. The cluster could decide it, so W26 stays a known issue, and is no assumption. `docs/upgrading.md` has the step: upgrade readers before such names are used.
 The other half of W26, in which a node of 0.4.0 reads `kv>=230` as the key `kv>`, is the behavior of that release. It is an upgrade step too.

@@ -116,7 +116,13 @@ func testPlacementKeys(t *testing.T, s *testServer) {
 	s.expectRows(t, map[string]string{`raw?quantity="north::pmu1/V"`: "1,100", `raw?quantity="pmu2::V"`: "2,100", "raw?stream=north::unknown": ""})
 	literal := fmt.Sprintf(`{"streams":[{"name":"pmu2::V","id":%q,"times":[1],"values":[1]}]}`, series.LiteralID("pmu2::V"))
 	require.Contains(t, s.requireStatus(t, "POST /v1/write", literal, http.StatusServiceUnavailable), "as release 0.4.0 did")
-	s.expectRows(t, map[string]string{"raw?id=" + series.LiteralID("pmu2::V").String(): ""}) // See the assumptions in docs/guarantees.md.
+	t.Run("KnownIssueReadByLiteralID", func(t *testing.T) {
+		var checkError error
+		if status, reply := s.send(t, "GET /v1/raw?id="+series.LiteralID("pmu2::V").String(), ""); status == http.StatusOK {
+			checkError = fmt.Errorf("the query is not refused, and returned %s", reply)
+		}
+		expectedfailure.RequireFailure(t, checkError, `returned {"times":[],"values":[]}`)
+	})
 }
 
 func testTagComparisons(t *testing.T, s *testServer) {
