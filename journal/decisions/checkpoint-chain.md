@@ -62,11 +62,14 @@ The link needs one arbiter, so a cluster with a store in each site must put it i
 | Fault | Effect | Change |
 | --- | --- | --- |
 | An upgraded node that started during an outage of the store never tested the conditional put | `finalize` succeeded on a store that can hold no chain, so the cluster could neither free space nor roll back | Before format version 5, the confirmation of the store includes that test, and an unconfirmed node blocks the finalization |
-| A failed attempt stayed in etcd | The first flush after an outage waited 1 s for it | The node records the failure |
+| A failed attempt stayed in etcd (found by reading) | The next checkpoint waited 1 s for it | The node records the failure |
 | The wait for an attempt was twice the node's last checkpoint, and restarted with each new attempt (found by reading) | After a checkpoint that lasted through an outage of 40 s, a killed saver would delay the release by 80 s | The wait ends after 10 s without progress |
 | With an abandoned fence, the status had only `gc_failing` | It warned that the object store grows, while the journal filled | The problem `checkpoint_failing` |
 
 `test/faulttest/checkpoint_test.go` has those cases. It also kills and pauses the saver while its link is in transit, loses the replies of links on MinIO and SeaweedFS, and damages the head. Those found no fault.
+
+The shorter waits did not measurably change `journal-full`. In alternating runs on 4 cores of a busy machine, the write stall after the outage was 5.5, 6.2 and 5.9 s before,
+and 6.0, 6.4 and 5.1 s after. The killed node's journal was released 0.7 to 1.8 s after the outage in all six, so most of that stall follows the release.
 
 **A duplicate of a flush after a rollback** is argued, not modelled. A node repeats the transaction only while it has no reply, and until then its flush is unsettled, so the collector keeps its objects.
 If the head has the flush, it also has a later marker that the new history lacks, so the chain refuses that history. Otherwise the duplicate is an ordinary flush, whose records are unfreed.
