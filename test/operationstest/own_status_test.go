@@ -1,0 +1,54 @@
+//go:build e2e
+
+package operationstest
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+func TestKnownIssueFirstOwnStatusStreamBlocksItsGateway(t *testing.T) {
+	t.Parallel()
+	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
+	started := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+	url := started.Processes(localcluster.RoleNode)[0].HTTPURL + "/v1/write"
+	writeStream := func(timeout time.Duration, identity string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(`{"streams":[{`+identity+`,"times":[1],"values":[1]}]}`))
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the write of %s has the status %d", identity, response.StatusCode)
+		}
+		return nil
+	}
+	require.NoError(t, writeStream(time.Minute, `"name":"other"`))
+	for _, name := range started.ListNames(localcluster.RoleCoordinator) {
+		require.NoError(t, started.Pause(name))
+	}
+	require.NoError(t, writeStream(time.Minute, `"name":"other"`), "a write needs no config store")
+	go func() { _ = writeStream(time.Minute, fmt.Sprintf(`"name":"pmu/status","id":%q`, uuid.New())) }() // It waits for the config store.
+	expectedfailure.RequireIntermittentFailure(t, 15, func(int) error {
+		time.Sleep(time.Second)
+		return writeStream(5*time.Second, `"name":"other"`)
+	}, "deadline exceeded")
+}
