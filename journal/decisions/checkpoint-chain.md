@@ -55,7 +55,7 @@ The link needs one arbiter, so a cluster with a store in each site must put it i
 
 - The first tracker assigned `released, waiting = waiting[0].state, slices.Delete(waiting, 0, 1)`. The call runs before the index expression, so replicas freed by the next state.
   The simulation's new check, that nothing is freed above the head, failed in its third seed.
-- A listing of a directory could miss both the old and the new link, if one replaced the other between `ReadDir` and `Stat`. A writer would then have skipped the comparison. The listing now reads the directory again when an entry vanishes.
+- A listing of a directory could miss both the old and the new link, if one replaced the other between `ReadDir` and `Stat`. A writer would then have skipped the comparison. The listing now reads the directory again when an entry vanishes. That first fix failed in 23 of 150 runs of its test on a busy host: in an `os.Root`, `ReadDir` itself examines each entry, and silently omits one that has vanished. `Readdirnames` does not.
 
 ## What an independent test found
 

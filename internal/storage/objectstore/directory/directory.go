@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -192,7 +193,7 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 		root, err := s.openRoot()
 		if err == nil {
 			defer root.Close()
-			_, err = s.walkDirectory(ctx, root.FS(), "", prefix, func(info objectstore.ObjectInfo) bool { return yield(info, nil) })
+			_, err = s.walkDirectory(ctx, root, "", prefix, func(info objectstore.ObjectInfo) bool { return yield(info, nil) })
 		}
 		if err != nil {
 			yield(objectstore.ObjectInfo{}, fmt.Errorf("list objects with prefix %q: %w", prefix, err))
@@ -202,7 +203,7 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 
 // walkDirectory visits the objects with prefix below parent, which is empty or
 // ends with "/". It returns false if visit did.
-func (s *Store) walkDirectory(ctx context.Context, root fs.FS, parent, prefix string, visit func(objectstore.ObjectInfo) bool) (bool, error) {
+func (s *Store) walkDirectory(ctx context.Context, root *os.Root, parent, prefix string, visit func(objectstore.ObjectInfo) bool) (bool, error) {
 	isVisited := map[string]bool{}
 	for {
 		names, err := s.readNames(ctx, root, parent, prefix)
@@ -215,13 +216,19 @@ func (s *Store) walkDirectory(ctx context.Context, root fs.FS, parent, prefix st
 				continue
 			}
 			isVisited[name] = true
-			if strings.HasSuffix(name, "/") {
-				if proceed, err := s.walkDirectory(ctx, root, name, prefix, visit); !proceed {
+			info, err := root.Lstat(name)
+			if err == nil && info.IsDir() {
+				if proceed, err := s.walkDirectory(ctx, root, name+"/", prefix, visit); !proceed {
 					return false, err
 				}
 				continue
 			}
-			info, err := fs.Stat(root, name)
+			if !strings.HasPrefix(name, prefix) {
+				continue
+			}
+			if err == nil && info.Mode()&fs.ModeSymlink != 0 {
+				info, err = root.Stat(name)
+			}
 			if errors.Is(err, fs.ErrNotExist) {
 				hasVanished = true
 			} else if err != nil || !visit(objectstore.ObjectInfo{Name: name, Size: info.Size()}) {
@@ -235,9 +242,15 @@ func (s *Store) walkDirectory(ctx context.Context, root fs.FS, parent, prefix st
 	}
 }
 
-// readNames returns the entries of parent that can match prefix. The name of a directory ends with "/".
-func (s *Store) readNames(ctx context.Context, root fs.FS, parent, prefix string) (names []string, _ error) {
-	entries, err := fs.ReadDir(root, path.Clean(parent))
+// readNames returns the entries of parent that can match prefix. It avoids ReadDir, which in a
+// root silently omits an entry that is deleted during the call.
+func (s *Store) readNames(ctx context.Context, root *os.Root, parent, prefix string) (names []string, _ error) {
+	var entries []string
+	directory, err := root.Open(path.Clean(parent))
+	if err == nil {
+		defer directory.Close()
+		entries, err = directory.Readdirnames(0)
+	}
 	if parent != "" && errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // Removed by a concurrent Delete.
 	}
@@ -247,12 +260,9 @@ func (s *Store) readNames(ctx context.Context, root fs.FS, parent, prefix string
 	if len(entries) == 0 {
 		s.removeEmptyDirectories(path.Clean(parent)) // A crash during Put or Delete leaves one.
 	}
+	slices.Sort(entries)
 	for _, entry := range entries {
-		name := parent + entry.Name()
-		if entry.IsDir() {
-			name += "/"
-		}
-		if name != "lost+found/" && (strings.HasPrefix(name, prefix) || entry.IsDir() && strings.HasPrefix(prefix, name)) {
+		if name := parent + entry; name != "lost+found" && (strings.HasPrefix(name, prefix) || strings.HasPrefix(prefix, name+"/")) {
 			names = append(names, name)
 		}
 	}
