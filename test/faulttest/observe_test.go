@@ -175,9 +175,15 @@ func (s *scenario) requireNoProgress(selects func(series.Stream) bool) {
 
 func selectAll(series.Stream) bool { return true }
 
-func (s *scenario) selectOwnedBy(node string) func(series.Stream) bool {
-	id := s.getJournal(node)
-	ranges := s.config.Snapshot().Ranges
+// selectOwnedBy must follow the kill of the journal's node, because rebalancing can move its ranges until then.
+func (s *scenario) selectOwnedBy(id cluster.JournalID) func(series.Stream) bool {
+	s.t.Helper()
+	state, err := s.config.ReadState(s.t.Context())
+	s.require(err)
+	ranges := state.Ranges
+	if !slices.ContainsFunc(ranges, func(r *cluster.Range) bool { return r.Owner == id }) {
+		s.t.Fatalf("journal %v owns no range, expected that its takeover has not started", id)
+	}
 	return func(stream series.Stream) bool { return ranges[series.RangeOf(stream.ID, len(ranges))].Owner == id }
 }
 

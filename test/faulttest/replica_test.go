@@ -131,7 +131,7 @@ func TestNothingIsAcknowledgedWithoutAMajority(t *testing.T) {
 // Replicas 1 and 2 are a majority, and neither has the last acknowledged writes.
 func TestSealWaitsForTheOnlyReplicaThatRemembers(t *testing.T) {
 	s := startScenario(t, makeConfig(noFlushes))
-	restore, isAffected := s.copyDisk(replica1), s.selectOwnedBy(node0)
+	restore, journal := s.copyDisk(replica1), s.getJournal(node0)
 	s.kill(replica2)
 	s.waitForProgress()
 
@@ -139,6 +139,7 @@ func TestSealWaitsForTheOnlyReplicaThatRemembers(t *testing.T) {
 	s.pause(replica0)
 	s.kill(replica1)
 	s.kill(node0)
+	isAffected := s.selectOwnedBy(journal)
 	restore()
 	s.restart(replica1, replica2)
 	s.waitForProblem("seal_blocked")
@@ -151,13 +152,14 @@ func TestSealWaitsForTheOnlyReplicaThatRemembers(t *testing.T) {
 // As above, but replica 1 returns at the address of replica 0, so all three addresses answer.
 func TestSealCountsAReplicaOnceAtAReusedAddress(t *testing.T) {
 	s := startScenario(t, makeConfig(noFlushes))
-	restore, isAffected := s.copyDisk(replica1), s.selectOwnedBy(node0)
+	restore, journal := s.copyDisk(replica1), s.getJournal(node0)
 	s.kill(replica2)
 	s.waitForProgress()
 
 	endOutage := s.clients.BeginOutage()
 	s.kill(replica0, replica1)
 	s.kill(node0)
+	isAffected := s.selectOwnedBy(journal)
 	restore()
 	state := s.config.Snapshot()
 	s.registerAddress(state.ListMembers(state.ListAvailableGroups()[0])[0], s.cluster.GetProcess(replica1).Address())
@@ -171,10 +173,11 @@ func TestSealCountsAReplicaOnceAtAReusedAddress(t *testing.T) {
 
 func TestAttestUnblocksASeal(t *testing.T) {
 	s := startScenario(t, makeConfig(noFlushes))
-	isAffected := s.selectOwnedBy(node0)
+	journal := s.getJournal(node0)
 	endOutage := s.clients.BeginOutage()
 	s.kill(replica1, replica2)
 	s.kill(node0)
+	isAffected := s.selectOwnedBy(journal)
 	s.restart(replica1)
 	s.waitForProblem("seal_blocked")
 	s.requireNoProgress(isAffected)
@@ -186,7 +189,7 @@ func TestAttestUnblocksASeal(t *testing.T) {
 
 func TestLossOfAMajorityOfDisksWaitsForTheOperator(t *testing.T) {
 	s := startScenario(t, makeConfig(noFlushes))
-	isAffected := s.selectOwnedBy(node0)
+	journal := s.getJournal(node0)
 	s.kill(replica2) // Replica 0 is now in every majority.
 	s.waitForProgress()
 	s.waitForCatchUp(replica0)
@@ -194,6 +197,7 @@ func TestLossOfAMajorityOfDisksWaitsForTheOperator(t *testing.T) {
 	endOutage := s.clients.BeginOutage()
 	s.applyAtOnce(s.cluster.Wipe, []string{replica1, replica2})
 	s.kill(node0)
+	isAffected := s.selectOwnedBy(journal)
 	s.restart(replica1, replica2)
 	s.waitForProblem("possible_data_loss")
 	s.requireNoProgress(isAffected)
