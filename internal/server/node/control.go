@@ -117,6 +117,6 @@ func (n *Node) ChangeGroup(_ context.Context, request *pb.ChangeGroupRequest) (*
 		return nil, series.Errorf(series.CodeInvalid,
 			"node %s was started with --journal-group %s", n.config.Name, n.config.JournalGroup)
 	}
-	inc.nextGroup.offer(request.Group)
+	inc.nextGroup.Offer(request.Group)
 	return &pb.ChangeGroupResponse{}, nil
 }

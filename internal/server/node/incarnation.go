@@ -28,7 +28,7 @@ type incarnation struct {
 	ctx         context.Context
 	stop        context.CancelFunc
 	// nextGroup receives the journal group to which the node is asked to move.
-	nextGroup *mailbox[string]
+	nextGroup *task.Mailbox[string]
 	// ownStatusRefused is that of ingest.SequencerConfig.
 	ownStatusRefused task.Signal
 
@@ -48,7 +48,7 @@ type incarnation struct {
 }
 
 func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
-	inc := &incarnation{scheduler: n.scheduler, configStore: n.configStore, journal: journal, nextGroup: newMailbox[string]()}
+	inc := &incarnation{scheduler: n.scheduler, configStore: n.configStore, journal: journal, nextGroup: task.NewMailbox[string]()}
 	inc.ownStatusRefused = task.NewSignal()
 	inc.ctx, inc.stop = context.WithCancel(admission.WithController(context.Background(), n.admission))
 	inc.health = health.NewMonitor(health.Config{
@@ -66,8 +66,6 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 
 	n.scheduler.Go(inc.followState)
 	n.scheduler.Go(func() { n.runFlushCheckpoints(inc) })
-	n.scheduler.Go(func() { n.runExpiryClock(inc) })
-	n.scheduler.Go(func() { n.runSecondCopies(inc) })
 	n.scheduler.Go(func() { n.recordFormerNames(inc); n.recordOwnStatusStreams(inc) })
 	n.scheduler.Go(func() { inc.health.RunLoops(inc.ctx) })
 	n.scheduler.Go(func() { inc.health.RunTrial(inc.ctx, inc.writer) })
@@ -76,8 +74,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	n.scheduler.Go(func() { inc.sequencer.MeasureLoad(inc.ctx) })
 	n.scheduler.Go(func() { inc.flusher.Run(inc.ctx) })
 	n.scheduler.Go(func() { inc.replayer.Run(inc.ctx) })
-	n.scheduler.Go(func() { n.runGarbageCollector(inc.ctx, journal.ID, inc.storeGate) })
-	n.scheduler.Go(func() { n.snapshots.DeleteAbandoned(inc.ctx, journal.ID) })
+	n.maintenance.StartForJournal(inc.ctx, inc)
 	for member := range memberCount {
 		n.scheduler.Go(func() { n.holdPresence(inc.ctx, journal, member) })
 		n.scheduler.Go(func() { n.runClockSampler(inc.ctx, inc.clock, journal.Group, member) })

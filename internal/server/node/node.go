@@ -4,6 +4,7 @@
 //
 // This package opens the node's journals, connects the components of each (ingest, writebuffer,
 // flush, replay, readview and storegate), and serves the calls of clients and other servers.
+// Administration and maintenance are in the packages admin and maintenance, which see only what owner.go gives them.
 package node
 
 import (
@@ -17,10 +18,8 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/configstore"
-	"github.com/phasordb/phasordb/internal/control/databackup"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/placement"
-	"github.com/phasordb/phasordb/internal/control/salvage"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/journal/group"
@@ -30,6 +29,8 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/admin"
+	"github.com/phasordb/phasordb/internal/server/maintenance"
 	"github.com/phasordb/phasordb/internal/server/node/diagnostics"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
@@ -75,43 +76,30 @@ type Config struct {
 
 // ConfigStore is the part of *configstore.Store that a node uses.
 type ConfigStore interface {
-	gc.StateReader
+	maintenance.ConfigStore
+	snapshot.ConfigStore
 	storeidentity.LocationRegistry
 	LimitMirror()
 	SetOwner(cluster.JournalID)
 	Load(context.Context) error
 	Watch() (state *cluster.State, superseded <-chan struct{})
-	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
 	Follow(context.Context, func(*cluster.State))
-	Update(context.Context, cluster.Decision) (*cluster.State, error)
 	Commit(context.Context, *cluster.State, []cluster.Step) error
-	ReadMarkedState(context.Context) (*cluster.State, error)
 	AdvanceCheckpointedRevision(ctx context.Context, requiredRevision int64, save func(context.Context, *cluster.State) error) (int64, error)
-	SynchronizeSnapshots(context.Context) (*cluster.State, error)
 	IsBlocked() bool
 	WaitForQuorum(context.Context) error
 	Register(context.Context, configstore.Registration) error
 	Deregister(context.Context, configstore.Registration) error
-	ListRegisteredNodes(context.Context) ([]configstore.Registration, error)
 }
 
 // TreeStore is the part of *tree.Store that a node and its garbage collector use.
 type TreeStore interface {
 	flush.TreeWriter
-	gc.TreeStore
-	databackup.TreeStore
+	admin.TreeStore
+	maintenance.TreeStore
 	OpenStream(ctx context.Context, state tree.RangeState, id series.StreamID) (*tree.Reader, error)
 	ListStreams(ctx context.Context, state tree.RangeState, isMatch func(series.Stream) bool) ([]series.Stream, error)
-	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
-	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
-	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
-	CountContent(ctx context.Context, roots [][]byte) (series.SnapshotCost, error)
-	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
-	PlanUndoExpiry(ctx context.Context, expiry *tree.UndoExpiry, root []byte, cutoff int64) error
-	RequireAppliedDeletions(ctx context.Context, root []byte) error
 	ReadMarks(ctx context.Context, root []byte) ([]byte, error)
-	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
-	PlanPreference(ids []series.StreamID, intervals []series.Interval, run, copyID series.RunID) *tree.Preference
 }
 
 // Dependencies are a node's access to the outside.
@@ -134,28 +122,24 @@ type Dependencies struct {
 
 // Node implements peer.Node and query.Source. It holds what outlives an incarnation.
 type Node struct {
+	*admin.Service
+
 	config         Config
 	scheduler      task.Scheduler
 	network        peer.Network
 	configStore    ConfigStore
 	objects        objectstore.Store
 	identity       storeidentity.Dependencies
-	newTreeStore   func(objectstore.Store, int64) TreeStore
 	finishRequests func(context.Context)
 
 	admission   *admission.Controller
 	trees       TreeStore
-	salvage     salvage.Storage
 	pins        *gc.Tracker
 	groups      group.Client
 	sliceReader *group.SliceReader
-	relocations *mailbox[[]string] // The objects that the collector asks to compact.
-	snapshots   *snapshot.Service
-	undoMutex   task.Mutex
+	maintenance *maintenance.Service
 	rootSaver   *rootSaver
-	expiryClock *expiryClock
 	addresses   *addressRecorder
-	backups     *databackup.Service
 	diagnostics *diagnostics.Recorder
 	channels    multiplex.Server
 
@@ -178,34 +162,22 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n := &Node{
 		config: config, scheduler: dependencies.Scheduler, network: dependencies.Network,
 		configStore: dependencies.ConfigStore, objects: dependencies.Objects,
-		newTreeStore: dependencies.NewTreeStore, finishRequests: dependencies.FinishRequests,
-		relocations: newMailbox[[]string](), diagnostics: diagnostics.NewRecorder(dependencies.Scheduler),
+		finishRequests: dependencies.FinishRequests,
+		diagnostics:    diagnostics.NewRecorder(dependencies.Scheduler),
 	}
 	n.identity = storeidentity.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		NewPresenceCheck: dependencies.NewPresenceCheck, Locations: n.configStore, LocationDigest: config.StoreLocationDigest,
 	}
-	n.expiryClock = newExpiryClock(n.scheduler, n.objects)
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.identity.CheckConditionalPut = n.rootSaver.chain.CheckStore
-	n.snapshots = snapshot.NewService(snapshot.Dependencies{
-		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
-		WaitUntilWritable: n.waitUntilWritable, ResolveTicket: n.resolveTicket, SaveCheckpoint: n.saveCheckpoint,
-	})
-	n.backups = &databackup.Service{
-		Service: n.snapshots, OpenStore: dependencies.OpenBackupStore,
-		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return n.newTreeStore(objects, 0) },
-	}
 	n.admission = admission.SelectController(ctx, n.scheduler)
-	n.undoMutex = n.scheduler.NewMutex()
 	n.channels.Scheduler = n.scheduler
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
-	n.trees = n.newTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
-	n.salvage = salvage.Storage{
-		Scheduler: n.scheduler, Objects: n.objects, VisitObjectIndexes: n.trees.VisitObjectIndexes, EncodeParquet: dependencies.EncodeParquet,
-	}
+	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
+	n.connectAdministration(dependencies)
 	n.configStore.LimitMirror()
 	if err := n.configStore.Load(ctx); err != nil {
 		return nil, err
@@ -225,8 +197,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.diagnostics.StartProbes(ctx, n.configStore.WaitForQuorum, n.probeObjectStore, n.probeStoreWrite)
-	n.scheduler.Go(func() { n.runRelocations(ctx) })
-	n.scheduler.Go(func() { n.runRetention(ctx) })
+	n.maintenance.Start(ctx)
 	for ctx.Err() == nil {
 		if err := n.runIncarnation(ctx); err != nil {
 			return err
@@ -264,7 +235,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	})
 	const wrongStore, stopping, changingGroup, sealed = 0, 1, 2, 3
 	switch n.scheduler.Select(task.Channels{
-		wrongStore: isStoreWrong, stopping: ctx.Done(), changingGroup: current.nextGroup.isFull, sealed: current.ctx.Done(),
+		wrongStore: isStoreWrong, stopping: ctx.Done(), changingGroup: current.nextGroup.IsFull, sealed: current.ctx.Done(),
 	}) {
 	case wrongStore:
 		return storeError // Other nodes replay what this one has acknowledged.
@@ -299,7 +270,7 @@ func (n *Node) waitBeforeRejoining(ctx context.Context, sealed cluster.JournalID
 // leaveGroup drains an incarnation that was asked to change its group.
 func (n *Node) leaveGroup(current *incarnation) {
 	record := n.configStore.Snapshot().Journals[current.journal.ID]
-	n.next = cluster.Journal{Group: current.nextGroup.take(), Draining: record != nil && record.Draining}
+	n.next = cluster.Journal{Group: current.nextGroup.Take(), Draining: record != nil && record.Draining}
 	if !n.next.Draining {
 		n.supersededJournal.Store(uint64(current.journal.ID))
 	}

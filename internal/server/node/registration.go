@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/placement"
 )
@@ -36,22 +34,6 @@ func (n *Node) MaintainRegistration(ctx context.Context, registration configstor
 			_ = n.configStore.Deregister(ctx, registration)
 		} else {
 			_ = n.configStore.Register(ctx, registration)
-		}
-	})
-}
-
-// runRegistryCopy saves the registered nodes within interval of each change, so that a restore knows those that are down.
-func (n *Node) runRegistryCopy(ctx context.Context, interval time.Duration) {
-	var saved []configstore.Registration
-	n.scheduler.Repeat(ctx, interval, func() {
-		nodes, err := n.configStore.ListRegisteredNodes(ctx)
-		if err == nil && !slices.Equal(nodes, saved) {
-			err = checkpoint.SaveNodes(ctx, n.objects, nodes)
-		}
-		if err == nil {
-			saved = nodes
-		} else if ctx.Err() == nil {
-			slog.Warn("cannot save the registered nodes; retrying", "error", err)
 		}
 	})
 }

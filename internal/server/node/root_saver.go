@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -69,9 +70,27 @@ func (s *rootSaver) findOrSaveCheckpoint(ctx context.Context, requiredRevision i
 	return s.node.configStore.AdvanceCheckpointedRevision(ctx, requiredRevision, s.chain.Save)
 }
 
-// markedStateReader gives the garbage collector states that can justify a deletion.
-type markedStateReader struct{ ConfigStore }
+// WaitUntilStoreConfirmed must precede a change to the object store from outside an incarnation.
+func (n *Node) WaitUntilStoreConfirmed(ctx context.Context) error {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return err
+	}
+	return inc.storeGate.WaitUntilConfirmed(ctx)
+}
 
-func (r markedStateReader) ReadState(ctx context.Context) (*cluster.State, error) {
-	return r.ReadMarkedState(ctx)
+func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
+	if err := n.WaitUntilStoreConfirmed(ctx); err != nil {
+		return err
+	}
+	return n.saveCompleteState(ctx, state)
+}
+
+// saveCompleteState saves a checkpoint that includes state.
+func (n *Node) saveCompleteState(ctx context.Context, state *cluster.State) error {
+	state, err := configstore.CompleteState(ctx, state, n.configStore.ReadState)
+	if err != nil {
+		return err
+	}
+	return n.rootSaver.chain.Save(ctx, state)
 }

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"context"
@@ -20,34 +20,34 @@ import (
 const maxPlannedUndos = 64
 
 // UndoDeletions implements peer.Node.
-func (n *Node) UndoDeletions(ctx context.Context, request *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
-	byRange := n.groupDeletions(request.Deletions)
-	err := n.snapshots.CallOwners(ctx, slices.Sorted(maps.Keys(byRange)), func(ctx context.Context, owner peer.Node, indexes []uint32) error {
+func (s *Service) UndoDeletions(ctx context.Context, request *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
+	byRange := s.groupDeletions(request.Deletions)
+	err := s.snapshots.CallOwners(ctx, slices.Sorted(maps.Keys(byRange)), func(ctx context.Context, node peer.Node, indexes []uint32) error {
 		owned := new(pb.UndoDeletionsRequest)
 		for _, index := range indexes {
 			owned.Deletions = append(owned.Deletions, byRange[index]...)
 		}
-		_, err := owner.UndoOwnDeletions(ctx, owned)
+		_, err := node.UndoOwnDeletions(ctx, owned)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	slog.Info("undid deletions", "count", len(request.Deletions))
-	return &pb.UndoDeletionsResponse{}, n.saveCommittedSteps(ctx)
+	return &pb.UndoDeletionsResponse{}, s.saveCommittedSteps(ctx)
 }
 
 // saveCommittedSteps stores a checkpoint. No journal has the points of a step, so a restore of the config store needs its root.
-func (n *Node) saveCommittedSteps(ctx context.Context) error {
-	state, err := n.configStore.ReadState(ctx)
+func (s *Service) saveCommittedSteps(ctx context.Context) error {
+	state, err := s.configStore.ReadState(ctx)
 	if err != nil {
 		return err
 	}
-	return n.saveCheckpoint(ctx, state)
+	return s.saveCheckpoint(ctx, state)
 }
 
-func (n *Node) groupDeletions(deletions []*pb.Deletion) map[uint32][]*pb.Deletion {
-	byRange, rangeCount := map[uint32][]*pb.Deletion{}, len(n.configStore.Snapshot().Ranges)
+func (s *Service) groupDeletions(deletions []*pb.Deletion) map[uint32][]*pb.Deletion {
+	byRange, rangeCount := map[uint32][]*pb.Deletion{}, len(s.configStore.Snapshot().Ranges)
 	for _, deletion := range deletions {
 		index := series.RangeOf(deletion.Stream.ToSeries().ID, rangeCount)
 		byRange[index] = append(byRange[index], deletion)
@@ -56,52 +56,52 @@ func (n *Node) groupDeletions(deletions []*pb.Deletion) map[uint32][]*pb.Deletio
 }
 
 // UndoOwnDeletions implements peer.Node.
-func (n *Node) UndoOwnDeletions(ctx context.Context, request *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
-	inc, err := n.getIncarnation()
+func (s *Service) UndoOwnDeletions(ctx context.Context, request *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
+	owner, err := s.getOwner()
 	if err != nil {
 		return nil, err
 	}
 	// Two concurrent undos of one stream would each leave out the interval of the other.
-	n.undoMutex.Lock()
-	defer n.undoMutex.Unlock()
-	hold := n.pins.NewHold(inc.journal.ID)
+	s.maintenance.UndoMutex.Lock()
+	defer s.maintenance.UndoMutex.Unlock()
+	hold := s.pins.NewHold(owner.GetJournal().ID)
 	defer hold.Release()
 	if len(request.ExpiredRanges) > 0 {
-		return &pb.UndoDeletionsResponse{}, n.expireAllDeletions(ctx, inc, request, hold.PinRange)
+		return &pb.UndoDeletionsResponse{}, s.expireAllDeletions(ctx, owner, request, hold.PinRange)
 	}
-	undos, err := n.planUndos(ctx, inc, request.Deletions, hold.PinRange)
+	undos, err := s.planUndos(ctx, owner, request.Deletions, hold.PinRange)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.UndoDeletionsResponse{}, inc.commitAllSteps(ctx, undos)
+	return &pb.UndoDeletionsResponse{}, s.commitAllSteps(ctx, owner, undos)
 }
 
-func (inc *incarnation) commitAllSteps(ctx context.Context, undos []flush.RangeUndo) (err error) {
+func (s *Service) commitAllSteps(ctx context.Context, owner Owner, undos []flush.RangeUndo) (err error) {
 	for err == nil && len(undos) > 0 {
 		if err = ctx.Err(); err == nil {
-			undos, err = inc.flusher.CommitUndoStep(inc.ctx, undos, inc.changeLog.Suspend)
+			undos, err = owner.CommitUndoStep(undos)
 		}
 	}
 	return err
 }
 
 // planUndos first flushes the deletions, which gives each of them a record in the undo log of its range.
-func (n *Node) planUndos(ctx context.Context, inc *incarnation, deletions []*pb.Deletion, pinRange func(uint32) *cluster.State,
+func (s *Service) planUndos(ctx context.Context, owner Owner, deletions []*pb.Deletion, pinRange func(uint32) *cluster.State,
 ) ([]flush.RangeUndo, error) {
-	byRange := n.groupDeletions(deletions)
-	records, err := inc.flushRanges(ctx, slices.Sorted(maps.Keys(byRange)), pinRange)
+	byRange := s.groupDeletions(deletions)
+	records, err := s.flushRanges(ctx, owner, slices.Sorted(maps.Keys(byRange)), pinRange)
 	if err != nil {
 		return nil, err
 	}
 	undos := make([]flush.RangeUndo, len(records))
-	err = n.scheduler.ForEach(ctx, len(records), maxPlannedUndos, func(ctx context.Context, position int) (err error) {
+	err = s.scheduler.ForEach(ctx, len(records), maxPlannedUndos, func(ctx context.Context, position int) (err error) {
 		record, requested := records[position], tree.DeletionSet{}
 		for _, message := range byRange[record.Index] {
 			deletion := message.ToSeries()
 			requested[tree.DeletionKey{Stream: deletion.Stream.ID, ID: deletion.ID}] = true
 		}
 		undos[position].RangeEpoch = cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
-		undos[position].Steps, err = n.trees.PlanUndo(ctx, record.Root, requested)
+		undos[position].Steps, err = s.trees.PlanUndo(ctx, record.Root, requested)
 		return err
 	})
 	if err != nil {
@@ -111,24 +111,24 @@ func (n *Node) planUndos(ctx context.Context, inc *incarnation, deletions []*pb.
 }
 
 // SetUndoPeriod implements peer.Node.
-func (n *Node) SetUndoPeriod(ctx context.Context, request *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error) {
+func (s *Service) SetUndoPeriod(ctx context.Context, request *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error) {
 	period := time.Duration(request.Period)
 	if period != 0 && period < time.Second {
 		return nil, series.Errorf(series.CodeInvalid, "the undo period is %v, expected 0 or at least 1s", period)
 	}
-	err := n.changeSetting(ctx, request.Ticket, "undo period", period, cluster.SetUndoPeriod(period))
+	err := s.changeSetting(ctx, request.Ticket, "undo period", period, cluster.SetUndoPeriod(period))
 	if err != nil || period != 0 {
 		return &pb.SetUndoPeriodResponse{}, err
 	}
-	if err := n.makeDeletionsPermanent(ctx); err != nil {
+	if err := s.makeDeletionsPermanent(ctx); err != nil {
 		return nil, series.AsError(err).WithPrefix("the undo period is now 0, but not all deletions are permanent yet")
 	}
 	return &pb.SetUndoPeriodResponse{}, nil
 }
 
 // makeDeletionsPermanent returns once no range has a record of an earlier deletion, so that a later period revives none.
-func (n *Node) makeDeletionsPermanent(ctx context.Context) error {
-	state, err := n.configStore.ReadState(ctx)
+func (s *Service) makeDeletionsPermanent(ctx context.Context) error {
+	state, err := s.configStore.ReadState(ctx)
 	if err != nil {
 		return err
 	}
@@ -136,39 +136,39 @@ func (n *Node) makeDeletionsPermanent(ctx context.Context) error {
 	for index := range indexes {
 		indexes[index] = uint32(index)
 	}
-	return n.snapshots.CallOwners(ctx, indexes, func(ctx context.Context, owner peer.Node, owned []uint32) error {
-		_, err := owner.UndoOwnDeletions(ctx, &pb.UndoDeletionsRequest{ExpiredRanges: owned, SettingsRevision: state.Settings.Revision})
+	return s.snapshots.CallOwners(ctx, indexes, func(ctx context.Context, node peer.Node, owned []uint32) error {
+		_, err := node.UndoOwnDeletions(ctx, &pb.UndoDeletionsRequest{ExpiredRanges: owned, SettingsRevision: state.Settings.Revision})
 		return err
 	})
 }
 
-// expireAllDeletions flushes the deletions of the node, and removes their records while the undo period is 0. It requires undoMutex.
-func (n *Node) expireAllDeletions(ctx context.Context, inc *incarnation, request *pb.UndoDeletionsRequest, pinRange func(uint32) *cluster.State) error {
-	state, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= request.SettingsRevision })
+// expireAllDeletions flushes the deletions of the node, and removes their records while the undo period is 0. It requires UndoMutex.
+func (s *Service) expireAllDeletions(ctx context.Context, owner Owner, request *pb.UndoDeletionsRequest, pinRange func(uint32) *cluster.State) error {
+	state, err := s.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= request.SettingsRevision })
 	if err != nil {
 		return err
 	}
 	if period := state.GetUndoPeriod(); period != 0 {
 		return series.Errorf(series.CodeInvalid, "another call has set the undo period to %v", period)
 	}
-	records, err := inc.readFlushedRanges(ctx, request.ExpiredRanges, pinRange)
+	records, err := owner.ReadFlushedRanges(ctx, request.ExpiredRanges, pinRange)
 	if err != nil {
 		return err
 	}
-	work, err := n.planUndoExpiry(ctx, inc.journal.ID, state.Settings, math.MaxInt64)
+	work, err := s.maintenance.PlanUndoExpiry(ctx, owner.GetJournal().ID, state.Settings, math.MaxInt64)
 	if err != nil {
 		return err
 	}
-	if err := inc.flusher.MaintainTrees(inc.ctx, work); err != nil {
+	if err := owner.MaintainTrees(work); err != nil {
 		return err
 	}
 	for _, index := range request.ExpiredRanges {
-		if n.configStore.Snapshot().Ranges[index].Epoch != state.Ranges[index].Epoch { // The commit may have left it out.
+		if s.configStore.Snapshot().Ranges[index].Epoch != state.Ranges[index].Epoch { // The commit may have left it out.
 			return writebuffer.NewNotServedError(index)
 		}
 	}
 	for position := 0; position < len(records) && err == nil; position++ {
-		err = n.trees.RequireAppliedDeletions(ctx, records[position].Root)
+		err = s.trees.RequireAppliedDeletions(ctx, records[position].Root)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"context"
@@ -22,8 +22,8 @@ type preferenceRequest struct {
 	run, copyID series.RunID
 }
 
-func (n *Node) parsePreference(request *pb.PreferRunRequest) (parsed preferenceRequest, _ error) {
-	state := n.configStore.Snapshot()
+func (s *Service) parsePreference(request *pb.PreferRunRequest) (parsed preferenceRequest, _ error) {
+	state := s.configStore.Snapshot()
 	if !state.Permits(cluster.FormatVersion5) {
 		return parsed, series.Errorf(series.CodeUnavailable, "a preference needs format version %d", cluster.FormatVersion5)
 	}
@@ -49,13 +49,13 @@ func (n *Node) parsePreference(request *pb.PreferRunRequest) (parsed preferenceR
 }
 
 // PreferRun implements peer.Node.
-func (n *Node) PreferRun(ctx context.Context, request *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
-	parsed, err := n.parsePreference(request)
+func (s *Service) PreferRun(ctx context.Context, request *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	parsed, err := s.parsePreference(request)
 	if err != nil {
 		return nil, err
 	}
 	var pointCount atomic.Uint64
-	err = n.snapshots.CallOwners(ctx, slices.Sorted(maps.Keys(parsed.idsByRange)), func(ctx context.Context, owner peer.Node, indexes []uint32) error {
+	err = s.snapshots.CallOwners(ctx, slices.Sorted(maps.Keys(parsed.idsByRange)), func(ctx context.Context, owner peer.Node, indexes []uint32) error {
 		owned := &pb.PreferRunRequest{Intervals: request.Intervals, Run: request.Run, Preference: request.Preference}
 		for _, index := range indexes {
 			for _, id := range parsed.idsByRange[index] {
@@ -70,31 +70,31 @@ func (n *Node) PreferRun(ctx context.Context, request *pb.PreferRunRequest) (*pb
 		return nil, err
 	}
 	slog.Info("preferred a run", "run", parsed.run, "points", pointCount.Load())
-	return &pb.PreferRunResponse{PointCount: pointCount.Load()}, n.saveCommittedSteps(ctx)
+	return &pb.PreferRunResponse{PointCount: pointCount.Load()}, s.saveCommittedSteps(ctx)
 }
 
 // PreferOwnRun implements peer.Node. It first flushes, so that the roots have all acknowledged points of the run.
-func (n *Node) PreferOwnRun(ctx context.Context, request *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
-	parsed, err := n.parsePreference(request)
+func (s *Service) PreferOwnRun(ctx context.Context, request *pb.PreferRunRequest) (*pb.PreferRunResponse, error) {
+	parsed, err := s.parsePreference(request)
 	if err != nil {
 		return nil, err
 	}
-	inc, err := n.getIncarnation()
+	owner, err := s.getOwner()
 	if err != nil {
 		return nil, err
 	}
-	hold := n.pins.NewHold(inc.journal.ID)
+	hold := s.pins.NewHold(owner.GetJournal().ID)
 	defer hold.Release()
-	records, err := inc.flushRanges(ctx, slices.Sorted(maps.Keys(parsed.idsByRange)), hold.PinRange)
+	records, err := s.flushRanges(ctx, owner, slices.Sorted(maps.Keys(parsed.idsByRange)), hold.PinRange)
 	if err != nil {
 		return nil, err
 	}
 	preferences, steps := make([]*tree.Preference, len(records)), make([]flush.RangeUndo, len(records))
 	for position, record := range records {
-		preferences[position] = n.trees.PlanPreference(parsed.idsByRange[record.Index], parsed.intervals, parsed.run, parsed.copyID)
+		preferences[position] = s.trees.PlanPreference(parsed.idsByRange[record.Index], parsed.intervals, parsed.run, parsed.copyID)
 		steps[position] = flush.RangeUndo{RangeEpoch: cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}, Steps: preferences[position]}
 	}
-	if err := inc.commitAllSteps(ctx, steps); err != nil {
+	if err := s.commitAllSteps(ctx, owner, steps); err != nil {
 		return nil, err
 	}
 	response := new(pb.PreferRunResponse)

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"context"
@@ -14,37 +14,37 @@ import (
 const revocationTimeout = 5 * time.Second
 
 // IssueTicket implements pbconnect.TicketServiceHandler.
-func (n *Node) IssueTicket(ctx context.Context, request *pb.IssueTicketRequest) (*pb.CallTicket, error) {
+func (s *Service) IssueTicket(ctx context.Context, request *pb.IssueTicketRequest) (*pb.CallTicket, error) {
 	if request.Previous != nil {
-		if err := n.revokeTicket(ctx, peer.DecodeTicket(request.Previous)); err != nil {
+		if err := s.revokeTicket(ctx, peer.DecodeTicket(request.Previous)); err != nil {
 			return nil, series.AsError(err).WithPrefix("revoke the previous attempt of the call")
 		}
 	}
-	ticket, err := n.resolveTicket(nil)
+	ticket, err := s.resolveTicket(nil)
 	if err != nil {
 		return nil, err
 	}
 	return peer.EncodeTicket(ticket), nil
 }
 
-func (n *Node) revokeTicket(ctx context.Context, ticket cluster.Ticket) error {
-	ctx, cancel := n.scheduler.WithTimeout(ctx, revocationTimeout)
+func (s *Service) revokeTicket(ctx context.Context, ticket cluster.Ticket) error {
+	ctx, cancel := s.scheduler.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	_, err := n.configStore.WaitUntil(ctx, ticket.IsKnownTo)
+	_, err := s.configStore.WaitUntil(ctx, ticket.IsKnownTo)
 	if err == nil {
-		_, err = n.configStore.Update(ctx, ticket.Revoke)
+		_, err = s.configStore.Update(ctx, ticket.Revoke)
 	}
 	return err
 }
 
 // resolveTicket implements snapshot.Dependencies.ResolveTicket.
-func (n *Node) resolveTicket(message *pb.CallTicket) (cluster.Ticket, error) {
+func (s *Service) resolveTicket(message *pb.CallTicket) (cluster.Ticket, error) {
 	if message != nil {
 		return peer.DecodeTicket(message), nil
 	}
-	inc, err := n.getIncarnation()
+	owner, err := s.getOwner()
 	if err != nil {
 		return cluster.Ticket{}, err
 	}
-	return n.configStore.Snapshot().IssueTicket(inc.journal.ID)
+	return s.configStore.Snapshot().IssueTicket(owner.GetJournal().ID)
 }

@@ -1,0 +1,160 @@
+package maintenance
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	minMaintenanceInterval = 100 * time.Millisecond
+	// minExpiriesPerRetention bounds the expired points of a retention that is near the flush interval.
+	minExpiriesPerRetention = 4
+	// maxSilentExpiryLag is the lag of the expiry clock above which the status reports a problem.
+	maxSilentExpiryLag = 24 * time.Hour
+)
+
+// runRetention deletes the expired points and undo records of the node's ranges, idle ones
+// included, periodically and after each change of the settings, until ctx ends.
+func (s *Service) runRetention(ctx context.Context) {
+	startTime := s.Scheduler.Now()
+	for ctx.Err() == nil {
+		state := s.ConfigStore.Snapshot()
+		settings, interval := state.Settings, s.FlushInterval
+		s.ApplyDeferred(ctx)
+		s.expireUndoRecords(ctx, state, startTime)
+		if settings.Retention > 0 {
+			interval = min(interval, settings.Retention/minExpiriesPerRetention)
+			s.expirePoints(ctx, settings, startTime)
+		}
+		waitContext, cancel := s.Scheduler.WithTimeout(ctx, max(interval, minMaintenanceInterval))
+		_, _ = s.ConfigStore.WaitUntil(waitContext, func(state *cluster.State) bool { return state.Settings != settings })
+		cancel()
+	}
+}
+
+func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {
+	s.runMaintenance(ctx, func(journal *cluster.Journal) (flush.Maintenance, error) {
+		cutoff, err := s.computeCutoff(ctx, journal, settings.Retention, startTime, true)
+		return flush.Maintenance{Maintenance: tree.Maintenance{ExpireBefore: &cutoff}, Settings: settings}, err
+	})
+}
+
+func (s *Service) expireUndoRecords(ctx context.Context, state *cluster.State, startTime time.Time) {
+	// An undo that has begun must keep its records, or it would restore only a part.
+	if !s.UndoMutex.TryLock() {
+		return
+	}
+	defer s.UndoMutex.Unlock()
+	s.runMaintenance(ctx, func(journal *cluster.Journal) (work flush.Maintenance, err error) {
+		ownCutoff := s.Scheduler.Now().Add(-state.GetUndoPeriod()).UnixNano()
+		isDue := func(r *cluster.Range) bool {
+			return r.Owner == journal.ID && tree.HasDeletionsBefore(r.Root, ownCutoff)
+		}
+		if !slices.ContainsFunc(state.Ranges, isDue) {
+			return work, nil
+		}
+		// Once the node has run for a whole period, each deletion from before its start has expired on any clock.
+		usesExpiryClock := s.Scheduler.Since(startTime) < state.GetUndoPeriod()
+		cutoff, err := s.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime, usesExpiryClock)
+		if err != nil {
+			return work, err
+		}
+		return s.PlanUndoExpiry(ctx, journal.ID, state.Settings, cutoff)
+	})
+}
+
+// PlanUndoExpiry returns the work that makes the deletions before cutoff permanent. It delays no flush while it reads their trees.
+func (s *Service) PlanUndoExpiry(ctx context.Context, journal cluster.JournalID, settings cluster.Settings, cutoff int64) (flush.Maintenance, error) {
+	work := tree.Maintenance{ForgetDeletionsBefore: cutoff, UndoExpiry: tree.NewUndoExpiry()}
+	for _, record := range s.ConfigStore.Snapshot().Ranges {
+		if record.Owner != journal || !tree.HasDeletionsBefore(record.Root, cutoff) {
+			continue
+		}
+		hold := s.Pins.NewHold(journal)
+		err := s.Trees.PlanUndoExpiry(ctx, work.UndoExpiry, hold.PinRange(record.Index).Ranges[record.Index].Root, cutoff)
+		if hold.Release(); err != nil && ctx.Err() == nil { // One unreadable range must not keep the records of the others.
+			slog.Warn("cannot list the objects of expired deletions", "range", record.Index, "error", err)
+		}
+	}
+	return flush.Maintenance{Maintenance: work, Settings: settings}, ctx.Err()
+}
+
+// computeCutoff returns the time before which data has exceeded maxAge, on the clocks of
+// the node and of its journal group, and with usesExpiryClock on the expiry clock too.
+func (s *Service) computeCutoff(ctx context.Context, journal *cluster.Journal, maxAge time.Duration, startTime time.Time, usesExpiryClock bool) (int64, error) {
+	wallTime, err := s.readWallTime(ctx, journal)
+	expiryTime := wallTime
+	if err == nil && usesExpiryClock {
+		expiryTime, err = s.readExpiryTime(ctx, wallTime, false)
+	}
+	if err != nil {
+		return 0, err
+	}
+	// The monotonic clock keeps a forward step of all wall clocks from deleting points.
+	monotonicNow := startTime.Add(s.Scheduler.Since(startTime))
+	return cluster.ComputeExpiryCutoff(maxAge, []int64{wallTime, expiryTime, monotonicNow.UnixNano()}), nil
+}
+
+// readWallTime returns the earliest wall clock of the node and of a majority of its journal group.
+func (s *Service) readWallTime(ctx context.Context, journal *cluster.Journal) (int64, error) {
+	clocks, err := group.Client{Scheduler: s.Scheduler, Network: s.Network}.ReadClocks(ctx, s.ConfigStore.Snapshot(), journal.Group)
+	return slices.Min(append(clocks, s.Scheduler.Now().UnixNano())), err
+}
+
+// readExpiryTime is expiryClock.readTime.
+func (s *Service) readExpiryTime(ctx context.Context, wallTime int64, isConfirmed bool) (int64, error) {
+	if _, err := s.Snapshots.WaitUntilWritable(ctx); err != nil {
+		return 0, err
+	}
+	expiryTime, err := s.expiryClock.readTime(ctx, wallTime, isConfirmed)
+	if err == nil {
+		hasRetention := s.ConfigStore.Snapshot().Settings.Retention > 0
+		s.Diagnostics.RecordExpiryClock(hasRetention && time.Duration(wallTime-expiryTime) > maxSilentExpiryLag)
+	}
+	return expiryTime, err
+}
+
+// updateExpiryClock returns the time by which the expiry clock is behind the wall clocks.
+func (s *Service) updateExpiryClock(ctx context.Context, journal *cluster.Journal, isConfirmed bool) (time.Duration, error) {
+	wallTime, err := s.readWallTime(ctx, journal)
+	if err != nil {
+		return 0, err
+	}
+	expiryTime, err := s.readExpiryTime(ctx, wallTime, isConfirmed)
+	return time.Duration(wallTime - expiryTime), err
+}
+
+// ConfirmTime advances the expiry clock to the wall clocks, on which an operator has chosen the retention.
+func (s *Service) ConfirmTime(ctx context.Context) error {
+	owner, err := s.GetOwner()
+	if err == nil {
+		_, err = s.updateExpiryClock(ctx, owner.GetJournal(), true)
+	}
+	if err != nil {
+		return series.Errorf(series.CodeUnavailable, "the retention is set, but the expiry clock is not: %v", err)
+	}
+	return nil
+}
+
+// runExpiryClock keeps the stored time of the expiry clock current until ctx ends.
+func (s *Service) runExpiryClock(ctx context.Context, journal *cluster.Journal) {
+	updateClock := func() {
+		lag, err := s.updateExpiryClock(ctx, journal, false)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot update the expiry clock; retrying", "error", err)
+		} else if err == nil && lag > maxSilentExpiryLag && s.ConfigStore.Snapshot().Settings.Retention > 0 {
+			slog.Warn("points expire late, because the servers were stopped, their clocks have jumped or the expiry clock is damaged; "+
+				"if the clocks are right, set the retention again", "lag", lag)
+		}
+	}
+	updateClock()
+	s.Scheduler.Repeat(ctx, expiryClockInterval, updateClock)
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/databackup"
+	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/server/admin"
+	"github.com/phasordb/phasordb/internal/server/maintenance"
+	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+func (n *Node) connectAdministration(dependencies Dependencies) {
+	newMaintenance := func(snapshots *snapshot.Service) *maintenance.Service {
+		n.maintenance = maintenance.NewService(maintenance.Dependencies{
+			Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects, Trees: n.trees, Pins: n.pins,
+			NewTreeStore: func(objects objectstore.Store, cacheBytes int64) maintenance.TreeStore {
+				return dependencies.NewTreeStore(objects, cacheBytes)
+			},
+			Snapshots: snapshots, Diagnostics: n.diagnostics, GetOwner: func() (maintenance.Owner, error) { return n.getOwner() },
+			SaveState: n.rootSaver.chain.Save, SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
+		})
+		return n.maintenance
+	}
+	n.Service = admin.NewService(admin.Dependencies{
+		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects, Trees: n.trees, Pins: n.pins,
+		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return dependencies.NewTreeStore(objects, 0) },
+		Address:      n.config.Address, GetOwner: n.getOwner, SaveCheckpoint: n.saveCheckpoint,
+		OpenBackupStore: dependencies.OpenBackupStore, EncodeParquet: dependencies.EncodeParquet,
+	}, newMaintenance)
+}
+
+// getOwner returns the running incarnation, through which administration and maintenance change the node's trees.
+func (n *Node) getOwner() (admin.Owner, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	return inc, nil
+}
+
+// GetJournal implements maintenance.Owner.
+func (inc *incarnation) GetJournal() *cluster.Journal { return inc.journal }
+
+// WaitUntilStoreConfirmed implements maintenance.Owner.
+func (inc *incarnation) WaitUntilStoreConfirmed(ctx context.Context) error {
+	return inc.storeGate.WaitUntilConfirmed(ctx)
+}
+
+// MaintainTrees implements maintenance.Owner.
+func (inc *incarnation) MaintainTrees(work flush.Maintenance) error {
+	return inc.flusher.MaintainTrees(inc.ctx, work)
+}
+
+// ApplyDeferred implements maintenance.Owner.
+func (inc *incarnation) ApplyDeferred() error { return inc.flusher.ApplyDeferred(inc.ctx) }
+
+// FlushRanges implements admin.Owner.
+func (inc *incarnation) FlushRanges(indexes []uint32) error {
+	err := inc.flusher.Flush(inc.ctx)
+	if skipped, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
+		err = nil
+		for _, index := range indexes {
+			err = cmp.Or(err, skipped[index])
+		}
+	}
+	return err
+}
+
+// ReadFlushedRanges implements admin.Owner.
+func (inc *incarnation) ReadFlushedRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State,
+) ([]*cluster.Range, error) {
+	return inc.views.ReadFlushed(ctx, indexes, pinRange, func() error { return inc.FlushRanges(indexes) })
+}
+
+// CommitUndoStep implements admin.Owner.
+func (inc *incarnation) CommitUndoStep(undos []flush.RangeUndo) ([]flush.RangeUndo, error) {
+	return inc.flusher.CommitUndoStep(inc.ctx, undos, inc.changeLog.Suspend)
+}
+
+// CommitRepair implements admin.Owner.
+func (inc *incarnation) CommitRepair(index uint32, step *tree.Verification) error {
+	if len(step.Damages) == 0 {
+		return nil
+	}
+	resume := inc.changeLog.Suspend(index)
+	defer resume()
+	return inc.flusher.DropDamage(inc.ctx, index, step)
+}
