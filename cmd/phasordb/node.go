@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/process/server"
 	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/metered"
 )
 
 // minNodeMemoryBytes has room for the requests in progress, whose limits are fixed.
@@ -40,7 +41,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	c.Server.memoryLimitBytes = max(2*int64(c.BufferLimit+c.CacheSize), minNodeMemoryBytes)
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
-		return roles.RunNode(ctx, env, objects, c.buildOrganizations(), node.Config{
+		return roles.RunNode(ctx, env, metered.Wrap(objects, "default"), c.buildOrganizations(), node.Config{
 			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup, StoreLocationDigest: digestStoreLocation(c.ObjectStore),
 			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent,
 			BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize),

@@ -21,6 +21,11 @@ var (
 	ErrNoConditionalPut = errors.New("the object store does not support conditional writes")
 )
 
+// IsAnswer reports whether err describes an object, which shows that the store works.
+func IsAnswer(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrOutOfRange) || errors.Is(err, ErrExists)
+}
+
 // ObjectInfo describes a stored object.
 type ObjectInfo struct {
 	Name string
