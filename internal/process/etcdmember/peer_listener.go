@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
@@ -69,23 +70,52 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 	if err != nil {
 		return nil, err
 	}
+	logOutput := io.Discard // As in etcd, whose handler closes a connection with a panic.
+	if s.identity != nil {
+		logOutput = log.Writer() // It names refused certificates.
+	}
+	gate := &peerGate{opened: make(chan struct{})}
+	s.stopPeerServer = servePeers(listener, gate, logOutput)
 	settings.ListenPeerUrls = nil
 	member, err := embed.StartEtcd(&settings)
 	if err != nil {
-		_ = listener.Close()
+		s.stopPeerServer()
 		return nil, err
 	}
 	// A joining etcd takes its ID from the first member that answers, and one that lags can list a removed ID
 	// at this address. Raft would panic at a deposed leader's heartbeat for that ID, because the log is empty.
 	if id := uint64(member.Server.MemberID()); !settings.IsNewCluster() && id != s.unusedID {
 		abortEtcd(member)
-		_ = listener.Close()
+		s.stopPeerServer()
 		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
 	}
-	logOutput := io.Discard // As in etcd, whose handler closes a connection with a panic.
-	if s.identity != nil {
-		logOutput = log.Writer() // It names refused certificates.
-	}
-	s.stopPeerServer = servePeers(listener, etcdhttp.NewPeerHandler(member.GetLogger(), member.Server), logOutput)
+	gate.open(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))
 	return member, nil
+}
+
+// peerGate holds Raft requests until etcd has started, and refuses all others at once. A joining etcd
+// requests the version of every member, so two that held those requests would wait for each other for 5 s.
+type peerGate struct {
+	opened  chan struct{}
+	handler http.Handler
+}
+
+func (g *peerGate) open(handler http.Handler) {
+	g.handler = handler
+	close(g.opened)
+}
+
+func (g *peerGate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if strings.HasPrefix(request.URL.Path, rafthttp.RaftPrefix) {
+		select {
+		case <-g.opened:
+		case <-request.Context().Done():
+		}
+	}
+	select {
+	case <-g.opened:
+		g.handler.ServeHTTP(writer, request)
+	default:
+		http.Error(writer, "the etcd member is starting", http.StatusInternalServerError)
+	}
 }
