@@ -20,7 +20,7 @@ type journalCommand struct {
 	DataDir   string      `required:"" placeholder:"DIR" help:"The directory for journal data."`
 	Group     string      `default:"default" help:"The name of the journal group."`
 	Member    int         `required:"" placeholder:"INDEX" help:"The index of this replica in its group, from 0. A replacement uses the same index."`
-	GroupSize int         `default:"3" enum:"1,3,5" help:"The number of replicas in the group: 3 or 5, or 1 for no redundancy."`
+	GroupSize int         `default:"3" enum:"1,3,5,6" help:"The number of replicas in the group: 3 or 5 in one site, 6 in two or three sites, or 1 for no redundancy."`
 	Quota     byteSize    `default:"16GiB" help:"The limit of --data-dir. Writes are refused when journal data fills 7/8 of it. A smaller disk lowers it."`
 
 	MemoryLimit byteSize `default:"2GiB" help:"The resident memory of the replica, at least 2GiB. More saves reads of the log during bulk loads."`

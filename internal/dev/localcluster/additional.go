@@ -1,21 +1,26 @@
 package localcluster
 
 import (
+	"cmp"
 	"maps"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/phasordb/phasordb/internal/cluster"
 )
 
 // StartAdditional starts the process name with the command line of the process template.
-// It gets its own ports, name and data directory, and flags replaces or adds values.
+// It gets its own ports, name, data directory and host, in the rack of template, and flags replaces or adds values.
 // A later start of the cluster does not include it.
 func (c *Cluster) StartAdditional(name, template string, flags map[string]string) error {
 	process, err := c.Process(template)
 	if err != nil {
 		return err
 	}
-	values := map[string]string{"--name": name, "--location": name, "--data-dir": filepath.Join(c.config.DataDirectory, name)}
+	location := path.Join(string(process.Location.GetRack()), name)
+	values := map[string]string{"--name": name, "--location": location, "--data-dir": filepath.Join(c.config.DataDirectory, name)}
 	for _, flag := range []string{"--listen", "--etcd-listen", "--peer-listen"} {
 		if err := c.layout.assignPort(name + flag); err != nil {
 			return err
@@ -34,6 +39,7 @@ func (c *Cluster) StartAdditional(name, template string, flags map[string]string
 		}
 	}
 	process.Name, process.PID, process.DataDirectory = name, 0, values["--data-dir"]
+	process.Location = cluster.Location(cmp.Or(values["--location"], location))
 	process.HTTPURL = strings.Replace(process.HTTPURL, process.Address(), values["--listen"], 1)
 	process.LogFile = filepath.Join(c.config.DataDirectory, LogDirectoryName, name+".log")
 

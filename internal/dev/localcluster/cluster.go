@@ -42,14 +42,17 @@ const (
 )
 
 // Config describes a cluster. A count of 0 selects the value of the previous
-// start, or else the default: 4 nodes, one journal group of 3, and 256 ranges
-// for each node.
+// start, or else the default: one site, 4 nodes, 3 coordinators, one journal group
+// of 3, and 256 ranges for each node. With several sites, the default is 2 nodes
+// in each full site, 6 coordinators, and journal groups of 6.
 type Config struct {
 	// Binary is the path of the phasordb executable.
 	Binary        string
 	DataDirectory string
 
+	Sites             Sites
 	NodeCount         int
+	CoordinatorCount  int
 	JournalGroupCount int
 	JournalGroupSize  int
 	RangeCount        int
@@ -58,7 +61,7 @@ type Config struct {
 	ObjectStoreURL string
 	// ExtraArgs is appended to the command lines of each role.
 	ExtraArgs map[Role][]string
-	// Locations has the --location of processes by name. By default, each process is a host of its own.
+	// Locations has the --location of processes by name. By default, each process is a host of its own, in its site.
 	Locations map[string]string
 	// OmitsLocations is for a Binary that has no such flag.
 	OmitsLocations bool

@@ -25,7 +25,9 @@ const (
 // The reservation of its port blocks also protects the data directory against a second start.
 type layout struct {
 	Version           int               `json:"version"`
+	Sites             Sites             `json:"sites"`
 	NodeCount         int               `json:"node_count"`
+	CoordinatorCount  int               `json:"coordinator_count"`
 	JournalGroupCount int               `json:"journal_group_count"`
 	JournalGroupSize  int               `json:"journal_group_size"`
 	RangeCount        int               `json:"range_count"`
@@ -63,11 +65,25 @@ func openLayout(config Config) (*layout, error) {
 
 func (l *layout) applyConfig(config Config) error {
 	conflicts := func(stored, requested int) bool { return stored != 0 && requested != 0 && stored != requested }
+	isFirstStart := l.NodeCount == 0
+	if isFirstStart {
+		l.Sites = config.Sites
+	} else {
+		l.CoordinatorCount = cmp.Or(l.CoordinatorCount, CoordinatorCount) // Release 0.4.0 stored none.
+	}
+	l.Sites.Count = cmp.Or(l.Sites.Count, 1)
+	if err := config.Sites.validate(); err != nil {
+		return err
+	}
 	switch {
 	case l.Version != layoutVersion:
 		return fmt.Errorf("version=%d, expected %d", l.Version, layoutVersion)
-	case min(config.NodeCount, config.JournalGroupCount, config.JournalGroupSize, config.RangeCount) < 0:
-		return errors.New("the counts of nodes, journal groups, group members and ranges must not be negative")
+	case min(config.NodeCount, config.CoordinatorCount, config.JournalGroupCount, config.JournalGroupSize, config.RangeCount) < 0:
+		return errors.New("the counts of nodes, coordinators, journal groups, group members and ranges must not be negative")
+	case conflicts(l.Sites.Count, config.Sites.Count) || (config.Sites.HasWitness && !l.Sites.HasWitness):
+		return fmt.Errorf("the sites are fixed at %+v, requested %+v", l.Sites, config.Sites)
+	case conflicts(l.CoordinatorCount, config.CoordinatorCount):
+		return fmt.Errorf("the coordinator count is fixed at %d, requested %d", l.CoordinatorCount, config.CoordinatorCount)
 	case conflicts(l.JournalGroupSize, config.JournalGroupSize):
 		return fmt.Errorf("the journal group size is fixed at %d, requested %d", l.JournalGroupSize, config.JournalGroupSize)
 	case conflicts(l.RangeCount, config.RangeCount):
@@ -75,9 +91,10 @@ func (l *layout) applyConfig(config Config) error {
 	case config.JournalGroupCount != 0 && config.JournalGroupCount < l.JournalGroupCount:
 		return fmt.Errorf("%d journal groups hold data, requested %d", l.JournalGroupCount, config.JournalGroupCount)
 	}
-	l.NodeCount = cmp.Or(config.NodeCount, l.NodeCount, defaultNodeCount)
+	l.NodeCount = cmp.Or(config.NodeCount, l.NodeCount, max(defaultNodeCount, defaultNodesPerSite*l.Sites.GetFullSiteCount()))
+	l.CoordinatorCount = cmp.Or(config.CoordinatorCount, l.CoordinatorCount, l.Sites.GetDefaultMemberCount())
 	l.JournalGroupCount = cmp.Or(config.JournalGroupCount, l.JournalGroupCount, 1)
-	l.JournalGroupSize = cmp.Or(config.JournalGroupSize, l.JournalGroupSize, DefaultJournalGroupSize)
+	l.JournalGroupSize = cmp.Or(config.JournalGroupSize, l.JournalGroupSize, l.Sites.GetDefaultMemberCount())
 	l.RangeCount = cmp.Or(config.RangeCount, l.RangeCount, defaultRangesPerNode*l.NodeCount)
 	return nil
 }
@@ -85,7 +102,7 @@ func (l *layout) applyConfig(config Config) error {
 // listenerNames returns the key in Ports of every listener.
 func (l *layout) listenerNames() []string {
 	var names []string
-	for index := range CoordinatorCount {
+	for index := range l.CoordinatorCount {
 		name := CoordinatorName(index)
 		names = append(names, name, name+etcdSuffix, name+peerSuffix)
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/security"
 )
 
@@ -26,7 +27,7 @@ const (
 // Roles lists the roles in the order in which they stop.
 var Roles = []Role{RoleNode, RoleJournal, RoleCoordinator}
 
-// The sizes of the config store and, by default, of a journal group.
+// The default sizes of the config store and of a journal group, in one site.
 const (
 	CoordinatorCount        = 3
 	DefaultJournalGroupSize = 3
@@ -34,6 +35,7 @@ const (
 
 const (
 	defaultNodeCount     = 4
+	defaultNodesPerSite  = 2
 	defaultRangesPerNode = 256
 
 	etcdSuffix = "/etcd"
@@ -44,6 +46,8 @@ const (
 type Process struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Location is the value of --location.
+	Location cluster.Location `json:"location"`
 	// PID is 0 while the process is down.
 	PID int `json:"pid"`
 	// Args is the full command line that starts the process.
@@ -80,7 +84,7 @@ func FileURL(directory string) string { return (&url.URL{Scheme: "file", Path: d
 
 func (l *layout) etcdEndpoints() []string {
 	var endpoints []string
-	for index := range CoordinatorCount {
+	for index := range l.CoordinatorCount {
 		endpoints = append(endpoints, l.address(CoordinatorName(index)+etcdSuffix))
 	}
 	return endpoints
@@ -93,17 +97,18 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 		scheme, securityArgs = "https://", []string{"--tls-dir", credentials.Identity.Directory, "--tokens-file", credentials.TokensFile}
 	}
 	var processes []Process
-	add := func(role Role, name string, args ...string) {
+	add := func(role Role, index int, name string, args ...string) {
 		process := Process{
 			Name: name, Role: role, HTTPURL: scheme + l.address(name),
-			LogFile: filepath.Join(config.DataDirectory, LogDirectoryName, name+".log"),
+			Location: cluster.Location(cmp.Or(config.Locations[name], l.Sites.formatLocation(role, index, name))),
+			LogFile:  filepath.Join(config.DataDirectory, LogDirectoryName, name+".log"),
 		}
 		if role != RoleNode {
 			process.DataDirectory = filepath.Join(config.DataDirectory, name)
 			args = append(args, "--data-dir", process.DataDirectory)
 		}
 		if !config.OmitsLocations {
-			args = append(args, "--location", cmp.Or(config.Locations[name], name))
+			args = append(args, "--location", string(process.Location))
 		}
 		process.Args = slices.Concat(config.CommandPrefix,
 			[]string{config.Binary, string(role), "--listen", l.address(name)}, args, securityArgs, config.ExtraArgs[role])
@@ -111,26 +116,26 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 	}
 
 	var peers []string
-	for index := range CoordinatorCount {
+	for index := range l.CoordinatorCount {
 		name := CoordinatorName(index)
 		peers = append(peers, name+"="+l.address(name+peerSuffix))
 	}
-	for index := range CoordinatorCount {
+	for index := range l.CoordinatorCount {
 		name := CoordinatorName(index)
-		add(RoleCoordinator, name, "--name", name, "--etcd-listen", l.address(name+etcdSuffix),
+		add(RoleCoordinator, index, name, "--name", name, "--etcd-listen", l.address(name+etcdSuffix),
 			"--peer-listen", l.address(name+peerSuffix), "--peers", strings.Join(peers, ","),
 			"--ranges", strconv.Itoa(l.RangeCount))
 	}
 	etcd := strings.Join(l.etcdEndpoints(), ",")
 	for group := range l.JournalGroupCount {
 		for member := range l.JournalGroupSize {
-			add(RoleJournal, JournalName(group, member), "--group", fmt.Sprintf("group-%d", group),
+			add(RoleJournal, member, JournalName(group, member), "--group", fmt.Sprintf("group-%d", group),
 				"--member", strconv.Itoa(member), "--group-size", strconv.Itoa(l.JournalGroupSize), "--etcd", etcd)
 		}
 	}
 	objectStore := config.getObjectStoreURL()
 	for index := range l.NodeCount {
-		add(RoleNode, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
+		add(RoleNode, index, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
 	}
 	return processes
 }
