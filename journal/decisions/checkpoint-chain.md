@@ -75,5 +75,7 @@ and 6.0, 6.4 and 5.1 s after. The killed node's journal was released 0.7 to 1.8 
 If the head has the flush, it also has a later marker that the new history lacks, so the chain refuses that history. Otherwise the duplicate is an ordinary flush, whose records are unfreed.
 The argument fails if a proxy holds a copy of an answered transaction through the rollback and a later collection.
 
-**L3 before the finalization stays.** A replica of 0.4.0 frees by etcd alone, and a node of 0.4.0 records no checkpointed revision, so the rule cannot hold while either may run.
-The finalization is the moment at which they no longer can, and it now follows within an hour.
+**Before the finalization, nothing is collected.** A replica of 0.4.0 frees by etcd alone, and a node of 0.4.0 records no checkpointed revision, so the rule cannot hold while either may run.
+The loss needs both deleters, however, so the collector now waits for the finalization, which follows within an hour. That took three lines, and we had first listed the loss as unavoidable.
+The alternative, asking the replicas whether they have freed a flush that the state lacks, races with a replica whose mirror still has the lost history. The cost is the garbage of that hour, or of a hold.
+A node of 0.4.0 still collects while it has the oldest journal; no later release can prevent that.

@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // newWrittenState returns a state whose last transaction is one of writer. States of two writers have diverged.
@@ -183,23 +181,12 @@ func TestChainRefusesAStoreThatIgnoresTheCondition(t *testing.T) {
 	require.Empty(t, listNames(t, objects))
 }
 
-// checkRollbackOfAFlush fails if a replica frees a flush without a checkpoint, and the chain then accepts a state that lacks it.
-func checkRollbackOfAFlush(t *testing.T, newState func(cluster.WriterID, int64) *cluster.State) error {
+func TestRollbackOfAFlushWithoutACheckpoint(t *testing.T) {
 	objects := memory.New()
-	require.NoError(t, saveOnce(t, objects, newState(1, 10)))
-	flushed, rolledBack := newState(1, 11), newState(2, 12)
+	require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
+	flushed, rolledBack := newWrittenState(1, 11), newWrittenState(2, 12)
 	flushed.Ranges[1].FlushRevision, rolledBack.Writers[1] = flushed.Revision, 10
 	require.Error(t, rolledBack.CheckSucceeds(flushed))
-	if new(cluster.ReleaseTracker).Advance(flushed) != nil && saveOnce(t, objects, rolledBack) == nil {
-		return errors.New("the records are freed, and the collector may delete the objects")
-	}
-	return nil
-}
-
-func TestRollbackOfAFlushWithoutACheckpoint(t *testing.T) {
-	require.NoError(t, checkRollbackOfAFlush(t, newWrittenState))
-}
-
-func TestKnownIssueRollbackBeforeTheFinalization(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkRollbackOfAFlush(t, newVersion4State), "may delete")
+	require.NoError(t, saveOnce(t, objects, rolledBack)) // So the collector may delete the objects of the flush.
+	require.Nil(t, new(cluster.ReleaseTracker).Advance(flushed))
 }

@@ -156,6 +156,10 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 		}
 		c.hasClaimed = true
 	}
+	// Until then, replicas free a flush that has no checkpoint. After a rollback of the config store, its objects would be its only copy.
+	if !c.cluster.Snapshot().Permits(cluster.FormatVersion5) {
+		return false, nil
+	}
 	// Candidates are discovered before the view is read, as the view requires.
 	if err := errors.Join(c.discoverHints(ctx), c.advanceSweep(ctx, now)); err != nil {
 		return false, err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -137,6 +138,25 @@ func TestSweepDeletesAnOrphanWithoutHintsAndKeepsForeignObjects(t *testing.T) {
 	s.runCycle(s.newCollector())
 	if actual := s.listObjects(""); len(actual) != 1 || actual[0].Name != "backups/1" {
 		t.Errorf("objects are %v, expected only backups/1", actual)
+	}
+}
+
+// At format version 4, the objects of a flush that a rollback of the config store has lost can be its only copy.
+func TestCollectionWaitsForTheFinalization(t *testing.T) {
+	s := newQuietSimulation(t)
+	s.state.FormatVersion = cluster.FormatVersion4
+	s.uploadFlush(s.nodes[0], tree.Maintenance{}, s.writeAllStreams)
+	s.nodes[0].settleFlush(false)
+	collector, expected := s.newCollector(), s.listObjects("")
+	s.runCycle(collector)
+	if actual := s.listObjects(""); len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Fatalf("objects are %v, expected %v", actual, expected)
+	}
+	s.advanceRevision()
+	s.state.FormatVersion = cluster.FormatVersion5
+	s.runCycle(collector)
+	if actual := s.listObjects(""); len(actual) != 0 {
+		t.Errorf("objects are %v after the finalization, expected none", actual)
 	}
 }
 
