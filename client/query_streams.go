@@ -72,6 +72,7 @@ func (c *Client) SearchDeletedStreams(ctx context.Context, since, search string,
 type listOptions struct {
 	deletedSince series.SnapshotID
 	onlyOwnIDs   bool
+	literalIDs   [][]byte
 }
 
 func (c *Client) listStreams(ctx context.Context, search string, filter series.StreamFilter, limit int, options listOptions,
@@ -88,7 +89,8 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
 			Search: search, After: pb.NewStream(after), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID),
-			DeletedSince: uint64(options.deletedSince), OnlyOwnIds: options.onlyOwnIDs, Comparisons: pb.NewTagComparisons(filter.Comparisons)}
+			DeletedSince: uint64(options.deletedSince), OnlyOwnIds: options.onlyOwnIDs, LiteralIds: options.literalIDs,
+			Comparisons: pb.NewTagComparisons(filter.Comparisons)}
 		response, err := service.ListStreams(ctx, request)
 		if err != nil {
 			return err

@@ -981,9 +981,11 @@ type ListStreamsRequest struct {
 	// They have no tags, and match any. Releases up to 8e01133 ignore it.
 	DeletedSince uint64 `protobuf:"fixed64,8,opt,name=deleted_since,json=deletedSince,proto3" json:"deleted_since,omitempty"`
 	// Omits the streams whose IDs are the UUIDv5 of their names. With it, a client of release 0.4.0 finds keyed streams by name.
-	OnlyOwnIds    bool             `protobuf:"varint,9,opt,name=only_own_ids,json=onlyOwnIds,proto3" json:"only_own_ids,omitempty"`
-	Comparisons   []*TagComparison `protobuf:"bytes,10,rep,name=comparisons,proto3" json:"comparisons,omitempty"` // Not with `deleted_since`.
-	Snapshot      uint64           `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`     // The ID of the snapshot to read, or 0 for the live streams.
+	OnlyOwnIds  bool             `protobuf:"varint,9,opt,name=only_own_ids,json=onlyOwnIds,proto3" json:"only_own_ids,omitempty"`
+	Comparisons []*TagComparison `protobuf:"bytes,10,rep,name=comparisons,proto3" json:"comparisons,omitempty"` // Not with `deleted_since`.
+	// If there are any, only the streams match whose listed names have one of these 16-byte UUIDv5s, but give another ID.
+	LiteralIds    [][]byte `protobuf:"bytes,11,rep,name=literal_ids,json=literalIds,proto3" json:"literal_ids,omitempty"`
+	Snapshot      uint64   `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1086,13 @@ func (x *ListStreamsRequest) GetOnlyOwnIds() bool {
 func (x *ListStreamsRequest) GetComparisons() []*TagComparison {
 	if x != nil {
 		return x.Comparisons
+	}
+	return nil
+}
+
+func (x *ListStreamsRequest) GetLiteralIds() [][]byte {
+	if x != nil {
+		return x.LiteralIds
 	}
 	return nil
 }
@@ -1877,7 +1886,7 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x04R\amissing\"\xd2\x03\n" +
+	"\amissing\x18\x02 \x01(\x04R\amissing\"\xf3\x03\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1890,7 +1899,9 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\fonly_own_ids\x18\t \x01(\bR\n" +
 	"onlyOwnIds\x12<\n" +
 	"\vcomparisons\x18\n" +
-	" \x03(\v2\x1a.phasordb.v1.TagComparisonR\vcomparisons\x12\x1a\n" +
+	" \x03(\v2\x1a.phasordb.v1.TagComparisonR\vcomparisons\x12\x1f\n" +
+	"\vliteral_ids\x18\v \x03(\fR\n" +
+	"literalIds\x12\x1a\n" +
 	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1341,6 +1341,15 @@ func (m *ListStreamsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if len(m.LiteralIds) > 0 {
+		for iNdEx := len(m.LiteralIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LiteralIds[iNdEx])
+			copy(dAtA[i:], m.LiteralIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LiteralIds[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.Comparisons) > 0 {
 		for iNdEx := len(m.Comparisons) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Comparisons[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2137,6 +2146,12 @@ func (m *ListStreamsRequest) SizeVT() (n int) {
 	if len(m.Comparisons) > 0 {
 		for _, e := range m.Comparisons {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LiteralIds) > 0 {
+		for _, b := range m.LiteralIds {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}

@@ -56,6 +56,14 @@ The estimate of 500 to 900 fewer lines was wrong: the decoders stay, and they ar
 A loss that happened under an older version stays lost. A cursor by tag from before a finalization by 0.4.0 can also still miss a tag that
 version 2 did not record, because that finalization stored no epoch sum. The upgrade steps say to start such subscriptions again.
 
+No server can recognize that cursor. In both of these histories, f6df7a1 created the cluster, a subscriber to `bay=1` holds a cursor with the stamp s, and the stream ends with `bay=2`:
+
+1. After s, the stream is written with `bay=1`, tagged `bay=2`, and flushed by f6df7a1. Then 0.4.0 finalizes, and flushes the range again. The right reply has the stream's points.
+2. Release 0.4.0 finalizes before s. The stream is written with `bay=2` and flushed, and the range is flushed again. The right reply has none.
+
+The catalogs have the same marks and no former tag, and 0.4.0 stores the time of a finalization neither in etcd nor in the audit log. A refusal would have to include the second
+history, and so every cursor by tag of 0.4.0, whose manual promises that it continues. The case is therefore an assumption.
+
 ## Independent review
 
 A cluster of 0.4.0 with nine servers was upgraded, rolled back, upgraded again, finalized and restored, with kills in the mixed state and directly after the finalization.

@@ -44,5 +44,10 @@ Nor does L show that its name has `::`. It looks like the ID of any plain name t
 | Search all ranges for each unknown ID of an unmarked request | The cluster as a whole can tell the histories apart in that way, because a keyed ID shares 60 bits with L. But each of those lookups would scan the metadata of all ranges, and fail with any one of them. |
 | Store a marker under L for each new name | Every keyed stream would depend on a second range, and it is a new stored format. |
 
-None is cheap, so the owner assumes the second history. The cluster could decide it, so W26 stays a known issue, and is no assumption. `docs/upgrading.md` has the step: upgrade readers before such names are used.
+None is cheap, and we first left the wrong answer. The second option is affordable after two restrictions, and is now built:
+
+- New clients send a header, so only old and hand-written ones pay. Release 0.4.0 itself searched all ranges for each unknown name.
+- `Describe` is not checked. It is the lookup of status streams, and after an unknown result the analyses of 0.4.0 search by name, which finds the right stream. Other queries are checked only for an empty page.
+
+A subscription can precede its stream, so its check repeats each minute, in the background.
 The other half of W26, in which a node of 0.4.0 reads `kv>=230` as the key `kv>`, is the behavior of that release. It is an upgrade step too.

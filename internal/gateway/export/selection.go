@@ -43,12 +43,16 @@ func parseUncheckedStreams(ctx context.Context, c *client.Client, parameters url
 	if err != nil {
 		return nil, err
 	}
+	namedCount := len(streams)
 	for _, text := range parameters["id"] {
 		id, err := uuid.Parse(text)
 		if err != nil {
 			return nil, invalidf("id=%.64q is not a UUID", text)
 		}
 		streams = append(streams, series.Stream{ID: id, Name: text})
+	}
+	if err := c.CheckLiteralIDs(ctx, series.ListIDs(streams[namedCount:])); err != nil && !series.HasCode(err, series.CodeForbidden) {
+		return nil, err
 	}
 	distinct, seen := streams[:0], map[series.StreamID]bool{}
 	for _, stream := range streams {

@@ -18,6 +18,8 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -28,6 +30,7 @@ func TestNames(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"OwnID": testCanonicalNames, "SharedSuffix": testSharedSuffix, "Paging": testPagingOfOwnIDs, "PlacementKey": testPlacementKeys,
 		"TagComparisons": testTagComparisons, "ConcurrentSharedSuffix": testConcurrentSharedSuffix, "PipelinedSharedSuffix": testPipelinedSharedSuffix,
+		"LiteralIDs": testLiteralIDs,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -116,13 +119,44 @@ func testPlacementKeys(t *testing.T, s *testServer) {
 	s.expectRows(t, map[string]string{`raw?quantity="north::pmu1/V"`: "1,100", `raw?quantity="pmu2::V"`: "2,100", "raw?stream=north::unknown": ""})
 	literal := fmt.Sprintf(`{"streams":[{"name":"pmu2::V","id":%q,"times":[1],"values":[1]}]}`, series.LiteralID("pmu2::V"))
 	require.Contains(t, s.requireStatus(t, "POST /v1/write", literal, http.StatusServiceUnavailable), "as release 0.4.0 did")
-	t.Run("KnownIssueReadByLiteralID", func(t *testing.T) {
-		var checkError error
-		if status, reply := s.send(t, "GET /v1/raw?id="+series.LiteralID("pmu2::V").String(), ""); status == http.StatusOK {
-			checkError = fmt.Errorf("the query is not refused, and returned %s", reply)
+}
+
+// testLiteralIDs reads as a client of release 0.4.0 does: without transport.KeyedIDsHeader, and by the UUIDv5 of each name.
+func testLiteralIDs(t *testing.T, s *testServer) {
+	s.writeStream(t, "literal::V", "", "1", "1")
+	s.writeStream(t, "literal/V", "", "1", "1")
+	for name, isRefused := range map[string]bool{
+		"literal::V": true, s.writeWithOwnID(t, "literal/own"): true, "literal/V": false, "literal::unknown": false, "literal/own": false,
+	} {
+		id := series.LiteralID(name)
+		status, reply := s.send(t, "GET /v1/raw?id="+id.String(), "")
+		require.Equal(t, isRefused, strings.Contains(reply, "as release 0.4.0 did"), name)
+		require.Equal(t, isRefused, status != http.StatusOK, name)
+
+		ownerCount := 0
+		for _, process := range s.cluster.Processes(localcluster.RoleNode) {
+			_, err := pbconnect.NewQueryServiceClient(http.DefaultClient, process.HTTPURL).Query(t.Context(), &pb.QueryRequest{
+				Targets: []*pb.QueryRequest_Target{{Stream: id[:], Interval: pb.NewInterval(series.AllTime)}},
+				Kind:    &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{}},
+			})
+			if err != nil && !strings.Contains(err.Error(), "as release 0.4.0 did") {
+				continue
+			}
+			ownerCount++
+			require.Equal(t, isRefused, err != nil, name)
+			if isRefused {
+				subscription, err := pbconnect.NewSubscriptionServiceClient(http.DefaultClient, process.HTTPURL).Subscribe(t.Context(), &pb.SubscribeRequest{
+					Streams: [][]byte{id[:]}, Starts: []*pb.SubscribeRequest_Start{{Ranges: []uint32{series.RangeOf(id, s.client.RangeCount())}}},
+				})
+				require.NoError(t, err)
+				for deadline := time.Now().Add(30 * time.Second); subscription.Receive(); {
+					require.True(t, time.Now().Before(deadline), "the subscription to %q continues", name)
+				}
+				require.ErrorContains(t, subscription.Err(), "as release 0.4.0 did")
+			}
 		}
-		expectedfailure.RequireFailure(t, checkError, `returned {"times":[],"values":[]}`)
-	})
+		require.Positive(t, ownerCount, name)
+	}
 }
 
 func testTagComparisons(t *testing.T, s *testServer) {

@@ -14,6 +14,9 @@ import (
 // epoch, group and member.
 const ClusterHeader = "Phasordb-Cluster"
 
+// KeyedIDsHeader says that the client derives the IDs of the names KEY::REST and NAME@UUID, which release 0.4.0 did not.
+const KeyedIDsHeader = "Phasordb-Keyed-Ids"
+
 const (
 	mismatchPrefix   = "the server belongs to cluster "
 	maxMismatchBytes = 128

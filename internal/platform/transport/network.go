@@ -133,6 +133,7 @@ func (d *Dialer) setHeaders(request *http.Request) {
 	if d.token != "" {
 		request.Header.Set("Authorization", "Bearer "+d.token)
 	}
+	request.Header.Set(KeyedIDsHeader, "1")
 	delegation.SetHeader(request)
 }
 

@@ -58,7 +58,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 		connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) },
 	}
 	defer api.close()
-	serveNode(env, component, config, api.openSearcher)
+	serveNode(env, component, config, api)
 	serveAuditLog(env, component, objects)
 	if err := checkAdvertisedAddress(ctx, env); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
@@ -78,7 +78,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 }
 
 // serveNode registers the write stream, the RPCs and the metrics.
-func serveNode(env *server.Environment, component *node.Node, config node.Config, openSearcher query.SearcherOpener) {
+func serveNode(env *server.Environment, component *node.Node, config node.Config, api *lazyAPI) {
 	trees := component.GetTreeStore().(*tree.Store)
 	snapshots := component.GetSnapshotService()
 	status := clusterstatus.NewService(clusterstatus.Dependencies{
@@ -88,13 +88,14 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
 	ticketed, audited := access.RequireTickets(), env.Audit.NewHandlerOption(env.Config.Snapshot)
 	limitCalls := transport.NewCallLimiter()
+	reads := literalIDGuard{query.NewService(component, snapshots, trees, api.openSearcher), streamingService{component}, api}
 	serveForwarding(env, component)
 	serveWrites(env, component)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
-	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, snapshots, trees, openSearcher), publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(reads, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(access.SnapshotGuard{SnapshotServiceHandler: snapshots}, publicOptions, ticketed, audited)))
 	env.Mux.Handle(limitCalls(pbconnect.NewTicketServiceHandler(component, publicOptions)))
-	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(reads, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(nodeService{component, env.Policy.Tokens}, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, ticketed, audited))

@@ -182,6 +182,22 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 	return readSource(objectstore.WithHighPriority(ctx), s, series.SnapshotID(request.Snapshot), request, s.buildStreamList)
 }
 
+// newIDFilter returns the conditions OnlyOwnIds and LiteralIds of request.
+func newIDFilter(request *pb.ListStreamsRequest) func(series.Stream) bool {
+	literalIDs := map[string]bool{}
+	for _, id := range request.LiteralIds {
+		literalIDs[string(id)] = true
+	}
+	return func(stream series.Stream) bool {
+		if len(literalIDs) > 0 {
+			if id := series.LiteralID(stream.WithCanonicalName().Name); id == stream.ID || !literalIDs[string(id[:])] {
+				return false
+			}
+		}
+		return !request.OnlyOwnIds || stream.ID != series.LiteralID(stream.BaseName())
+	}
+}
+
 func (s *service) buildStreamList(ctx context.Context, source Source, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
 	if err := validateRanges(request.Ranges); err != nil {
 		return nil, err
@@ -208,8 +224,9 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 		return nil, err
 	}
 	defer release()
+	hasSelectedID := newIDFilter(request)
 	isMatch := func(stream series.Stream) bool {
-		return filter.Matches(stream) && words.Matches(stream) && (!request.OnlyOwnIds || stream.ID != series.LiteralID(stream.BaseName()))
+		return filter.Matches(stream) && words.Matches(stream) && hasSelectedID(stream)
 	}
 	byRange := make([][]series.Stream, len(states))
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
