@@ -64,7 +64,7 @@ func (r *run) completeReport() {
 	}
 	report.reportPhases(r.workload.Phases, results.Writes)
 	r.reportBackground(results)
-	report.ChangeTimes = results.ChangeTimes
+	report.ChangeTimes, report.MaxExtractMs = results.ChangeTimes, results.MaxExtractMs
 	if r.workload.Subscriptions.Count > 0 {
 		report.DeliveryReport = newDeliveryReport(results)
 	}

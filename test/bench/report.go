@@ -57,6 +57,7 @@ type Report struct {
 	BackgroundPointsPerSecond *float64      `json:"background_points_per_second"`
 	BackgroundSpareFraction   *float64      `json:"background_spare_fraction"`
 	ExportedPoints            int64         `json:"exported_points"`
+	MaxExtractMs              float64       `json:"max_extract_ms,omitempty"`
 
 	MaxReclaimDelayMs      *float64 `json:"max_reclaim_delay_ms"`
 	MaxQuotaReclaimDelayMs *float64 `json:"max_quota_reclaim_delay_ms"`

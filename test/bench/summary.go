@@ -52,6 +52,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		formatOptional(r.BaselineAckP99Ms, 2), formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2),
 		formatOptional(r.MaxServerQueueMs, 0))
 	printLine("reads", "max_read_stall_ms=%s read_p50_ms=%s read_p99_ms=%s", formatOptional(r.MaxReadStallMs, 1), formatOptional(r.ReadP50Ms, 2), formatOptional(r.ReadP99Ms, 2))
+	if r.MaxExtractMs > 0 {
+		printLine("", "max_extract_ms=%.0f", r.MaxExtractMs)
+	}
 	if r.DeliveryReport != nil {
 		printLine("delivery", "max_delivery_stall_ms=%.1f delivery_p50_ms=%.2f delivery_p99_ms=%.2f delivery_from_send_p99_ms=%.2f",
 			r.MaxDeliveryStallMs, r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryFromSendP99Ms)

@@ -48,13 +48,27 @@ var otherTypes = []channelType{
 
 const devicesPerSubstation = 4
 
+// KeyScope selects the streams that share a placement key.
+type KeyScope string
+
+// The scopes of placement keys.
+const (
+	KeyScopeCollector  KeyScope = "collector" // The channels that one call of NewChannels returns.
+	KeyScopeSubstation KeyScope = "substation"
+	KeyScopeDevice     KeyScope = "device"
+)
+
+var keyScopes = []KeyScope{KeyScopeCollector, KeyScopeSubstation, KeyScopeDevice}
+
 // Fleet describes devices with equal channels and one frame rate.
 type Fleet struct {
 	// Prefix starts the name of every stream.
 	Prefix string
-	Seed   uint64
-	RateHz int64
-	Values ValueModel
+	// KeyScope selects the placement keys. By default the streams have none.
+	KeyScope KeyScope
+	Seed     uint64
+	RateHz   int64
+	Values   ValueModel
 	// Kinds selects the channels of each device. The default is the 20 channels
 	// of a phasor measurement unit.
 	Kinds []Kind
@@ -72,6 +86,9 @@ type Channel struct {
 func (f Fleet) Validate() error {
 	if !slices.Contains(valueModels, f.Values) {
 		return fmt.Errorf("values=%q, expected one of %q", f.Values, valueModels)
+	}
+	if f.KeyScope != "" && !slices.Contains(keyScopes, f.KeyScope) {
+		return fmt.Errorf("placement_key=%q, expected one of %q", f.KeyScope, keyScopes)
 	}
 	for _, kind := range f.Kinds {
 		if len(Fleet{Kinds: []Kind{kind}}.selectTypes()) == 0 {
@@ -92,10 +109,19 @@ func (f Fleet) selectTypes() []channelType {
 func (f Fleet) NewChannels(first, count int) []Channel {
 	types := f.selectTypes()
 	channels := make([]Channel, 0, count)
+	prefix, nameFormat := f.Prefix+"/", "%ssubstation-%03d/pmu-%d/%s"
+	switch f.KeyScope {
+	case KeyScopeCollector:
+		prefix = fmt.Sprintf("%scollector-%d::", prefix, first)
+	case KeyScopeSubstation:
+		nameFormat = "%ssubstation-%03d::pmu-%d/%s"
+	case KeyScopeDevice:
+		nameFormat = "%ssubstation-%03d/pmu-%d::%s"
+	}
 	for index := first; index < first+count; index++ {
 		channelType, device := types[index%len(types)], index/len(types)
 		substation := device / devicesPerSubstation
-		stream := series.Named(fmt.Sprintf("%s/substation-%03d/pmu-%d/%s", f.Prefix, substation+1, device%devicesPerSubstation+1, channelType.name))
+		stream := series.Named(fmt.Sprintf(nameFormat, prefix, substation+1, device%devicesPerSubstation+1, channelType.name))
 		stream.Tags = map[string]string{"unit": channelType.unit, "kind": string(channelType.kind)}
 		channels = append(channels, Channel{Stream: stream, signal: f.newSignal(channelType, index, substation)})
 	}

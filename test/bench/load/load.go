@@ -8,6 +8,8 @@ package load
 import (
 	"context"
 	"encoding/binary"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,21 @@ type Shard struct{ Index, Count int }
 // getShare returns the interval of share index when total items are divided into count shares.
 func getShare(total, index, count int) (start, end int) {
 	return total * index / count, total * (index + 1) / count
+}
+
+// divideStreams returns the collectorCount+1 bounds of the collectors' streams. Each collector has at least one.
+// The sizes form a geometric sequence from 1 to sizeRatio, in an order that depends on seed.
+func divideStreams(streamCount, collectorCount int, sizeRatio float64, seed uint64) []int {
+	cumulativeWeights := make([]float64, collectorCount+1)
+	for index, rank := range rand.New(rand.NewPCG(seed, 0)).Perm(collectorCount) {
+		cumulativeWeights[index+1] = cumulativeWeights[index] + math.Pow(sizeRatio, float64(rank)/float64(max(1, collectorCount-1)))
+	}
+	bounds := make([]int, collectorCount+1)
+	for index := 1; index < collectorCount; index++ {
+		bounds[index] = index + int(float64(streamCount-collectorCount)*cumulativeWeights[index]/cumulativeWeights[collectorCount])
+	}
+	bounds[collectorCount] = streamCount
+	return bounds
 }
 
 // Options configures a Load.
@@ -70,6 +87,8 @@ type Results struct {
 	BackgroundWrites []Sample
 	BackgroundPoints int64
 	ExportedPoints   int64
+	// MaxExtractMs is the duration of the slowest extract, or 0 without one.
+	MaxExtractMs float64
 	// DeliveredPoints counts the points of all subscribers that have the right value.
 	DeliveredPoints, RepeatedPoints int64
 	DeliveryDelays                  []check.DeliveryDelay
@@ -123,8 +142,9 @@ func (l *Load) addGroup(group workload.Group, seed uint64, history workload.Dura
 	}
 	shardStart, shardEnd := getShare(group.Streams, shard.Index, shard.Count)
 	collectorCount := min((group.Collectors+shard.Count-1)/shard.Count, shardEnd-shardStart)
+	bounds := divideStreams(shardEnd-shardStart, collectorCount, group.SizeRatio, synth.Hash(seed, uint64(shard.Index)))
 	for index := range collectorCount {
-		start, end := getShare(shardEnd-shardStart, index, collectorCount)
+		start, end := bounds[index], bounds[index+1]
 		created := &collector{
 			load: l, group: group, seed: synth.Hash(^seed, uint64(shardStart+start)), phase: float64(index) / float64(collectorCount),
 			options: l.options.GetClientOptions(len(l.collectors)),
@@ -224,6 +244,7 @@ func (l *Load) Run(ctx context.Context, start time.Time, capacity float64, stop 
 			}
 		})
 	}
+	running.Go(func() { l.runExtracts(ctx, sending) })
 	running.Go(func() { l.runQueryMix(ctx, sending) })
 	running.Go(func() { l.runVictimQueries(ctx, sending) })
 	running.Wait()

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/internal/dev/synth"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/bench/check"
@@ -27,6 +28,9 @@ const (
 	verifyChunkFrames = 1 << 20
 	minVerifyFrames   = 1 << 18 // A shorter stream counts as this long toward the limit of concurrent reads.
 	verifyWindowCount = 7       // For each chunk, so that windows span several leaves and are not aligned to them.
+	// Above maxFullyVerifiedPoints, Verify reads the raw points of one in rawSamplePeriod streams.
+	maxFullyVerifiedPoints = 2_000_000_000
+	rawSamplePeriod        = 20
 )
 
 var expectedPool = sync.Pool{New: func() any { return new(check.Expected) }}
@@ -158,7 +162,7 @@ func (l *Load) getExpiryCutoff() int64 {
 }
 
 // Verify reads every stream over all time within the retention, raw and in
-// windows, and checks the answers. It gives up after the first failed query.
+// windows, and checks the answers. In a very large run it reads only a random sample raw. It gives up after the first failed query.
 func (l *Load) Verify(ctx context.Context) {
 	for _, subscriber := range l.subscribers {
 		subscriber.finish(ctx)
@@ -177,7 +181,9 @@ func (l *Load) Verify(ctx context.Context) {
 		maxFrameCount = max(maxFrameCount, min(extent.End-extent.Start, verifyChunkFrames))
 	}
 	running.SetLimit(2 * runtime.GOMAXPROCS(0) * int(verifyChunkFrames/maxFrameCount))
-	for _, stream := range slices.Concat(l.streams, l.backgroundStreams) {
+	isSampled := l.CountRunPoints()*int64(l.options.Shard.Count) > maxFullyVerifiedPoints
+	for index, stream := range slices.Concat(l.streams, l.backgroundStreams) {
+		readsRaw := !isSampled || synth.Hash(l.options.Seed, uint64(index))%rawSamplePeriod == 0
 		extent, cutoff := stream.Extent(), l.getExpiryCutoff()
 		expiredCount := sort.Search(int(extent.End-extent.Start), func(offset int) bool {
 			return stream.Ledger.Clock.Time(extent.Start+int64(offset)) >= cutoff
@@ -187,6 +193,9 @@ func (l *Load) Verify(ctx context.Context) {
 				frames := check.Frames{Start: start, End: min(start+verifyChunkFrames, extent.End)}
 				interval := stream.Interval(frames)
 				l.checkQuery(ctx, stream, frames, interval, time.Duration((interval.End-interval.Start)/verifyWindowCount+1))
+				if !readsRaw {
+					return nil
+				}
 				if frames.Start == extent.Start {
 					interval.Start = series.MinTime
 				}

@@ -14,8 +14,8 @@ const (
 	minQueryRate     = 10
 )
 
-// Scale returns w with the numbers of nodes, ranges, streams, collectors, devices, exports and
-// queries, and the journal sizes, multiplied by factor. Enough nodes remain for its faults.
+// Scale returns w with the numbers of nodes, ranges, streams, collectors, devices, exports, extracted
+// streams and queries, and the journal sizes, multiplied by factor. Enough nodes remain for its faults.
 // The bandwidth of a link keeps its proportion to the streams of a host.
 func (w Workload) Scale(factor float64) Workload {
 	if factor == 1 {
@@ -62,6 +62,7 @@ func (w Workload) Scale(factor float64) Workload {
 		w.Devices.Count, w.Devices.SteppingCount = scale(w.Devices.Count, 2), scale(w.Devices.SteppingCount, 1)
 	}
 	w.Exports.Concurrency = scale(w.Exports.Concurrency, 1)
+	w.Extracts.Streams = scale(w.Extracts.Streams, 1)
 	w.Capacity *= factor
 	w.Queries.PerSecond = max(w.Queries.PerSecond*factor, min(w.Queries.PerSecond, minQueryRate))
 	return w
@@ -78,6 +79,7 @@ func (w Workload) WithDuration(duration time.Duration) Workload {
 	w.Duration = Duration(duration)
 	shorten(&w.Calibration)
 	shorten(&w.BackgroundDelay)
+	shorten(&w.Extracts.Period)
 	if w.Episodes != nil {
 		w.Episodes = new(*w.Episodes)
 		shorten(&w.Episodes.Control)

@@ -36,6 +36,7 @@ func (w *Workload) setDefaults() {
 		g.RateHz, g.Collectors = cmp.Or(g.RateHz, 120), cmp.Or(g.Collectors, 1)
 		g.Values, g.Timestamps = cmp.Or(g.Values, synth.ValuesFloat32), cmp.Or(g.Timestamps, synth.TimestampsC37118)
 		g.Interface, g.FramesPerCall = cmp.Or(g.Interface, InterfaceFrames), cmp.Or(g.FramesPerCall, 1)
+		g.SizeRatio = cmp.Or(g.SizeRatio, 1)
 		g.Speed, g.Delay = cmp.Or(g.Speed, 1), cmp.Or(g.Delay, Duration(2*time.Second))
 	}
 	for index, victim := range w.Victims {
@@ -133,6 +134,9 @@ func (w *Workload) validateBackground() error {
 	if subscriptions := w.Subscriptions; subscriptions.Count < 0 || subscriptions.Streams < 0 {
 		return fmt.Errorf("subscriptions count=%d and streams=%d must not be negative", subscriptions.Count, subscriptions.Streams)
 	}
+	if extracts := w.Extracts; extracts != (Extracts{}) && (extracts.Period <= 0 || extracts.Span <= 0 || extracts.Streams <= 0) {
+		return fmt.Errorf("extracts period=%s, span=%s and streams=%d must be positive", extracts.Period, extracts.Span, extracts.Streams)
+	}
 	if exports := w.Exports; exports.Concurrency < 0 || (exports.Concurrency > 0 && exports.Span <= 0) {
 		return fmt.Errorf("exports concurrency=%d and span=%s must be positive", exports.Concurrency, exports.Span)
 	}
@@ -152,6 +156,10 @@ func (g Group) validate() error {
 	switch {
 	case g.Collectors < 1 || g.Streams < g.Collectors:
 		return fmt.Errorf("streams=%d collectors=%d, expected at least one stream for each collector", g.Streams, g.Collectors)
+	case g.SizeRatio < 1:
+		return fmt.Errorf("size_ratio=%v, expected at least 1", g.SizeRatio)
+	case g.PlacementKey != "" && g.SequentialIDs:
+		return fmt.Errorf("placement_key=%q excludes sequential_ids", g.PlacementKey)
 	case g.RateHz < 1 || g.RateHz > maxRateHz:
 		return fmt.Errorf("rate_hz=%d, expected 1 to %d", g.RateHz, maxRateHz)
 	case g.FramesPerCall < 1 || g.Speed < 0 || g.StreamsPerCall < 0 || g.InFlight < 0 || g.Delay < 0:

@@ -41,6 +41,7 @@ type Workload struct {
 	// BackgroundDelay is the time after which the background groups and the exports start.
 	BackgroundDelay Duration      `json:"background_delay"`
 	Exports         Exports       `json:"exports"`
+	Extracts        Extracts      `json:"extracts"`
 	Subscriptions   Subscriptions `json:"subscriptions"`
 	// ChangesSince, if positive, is the time of a snapshot. The changes since it are queried at the end of the load.
 	ChangesSince Duration `json:"changes_since"`
@@ -58,6 +59,13 @@ type Phase struct {
 type Exports struct {
 	Concurrency int      `json:"concurrency"`
 	Span        Duration `json:"span"`
+}
+
+// Extracts reads the latest Span of Streams evenly spaced streams of the first group in one call, once in each Period.
+type Extracts struct {
+	Period  Duration `json:"period"`
+	Span    Duration `json:"span"`
+	Streams int      `json:"streams"`
 }
 
 // Subscriptions is Count subscribers, each of which follows Streams evenly spaced streams, or all if that is 0.
@@ -105,13 +113,16 @@ const (
 	InterfaceHTTP   Interface = "http"   // POST /v1/write
 )
 
-// Group is a set of streams with one rate and one batch shape, divided evenly
+// Group is a set of streams with one rate and one batch shape, divided
 // among its collectors. A batch is FramesPerCall frames of all streams of a collector.
 type Group struct {
 	Name       string `json:"name"`
 	Streams    int    `json:"streams"`
 	RateHz     int64  `json:"rate_hz"`
 	Collectors int    `json:"collectors"`
+	// SizeRatio is the ratio of the largest collector's streams to the smallest one's.
+	SizeRatio    float64        `json:"size_ratio"`
+	PlacementKey synth.KeyScope `json:"placement_key"`
 
 	Kinds         []synth.Kind         `json:"kinds"`
 	Values        synth.ValueModel     `json:"values"`
@@ -151,7 +162,10 @@ type ClockStep struct {
 
 // Fleet returns the devices of the group.
 func (g Group) Fleet(prefix string, seed uint64) synth.Fleet {
-	return synth.Fleet{Prefix: prefix + "/" + g.Name, Seed: seed, RateHz: g.RateHz, Values: g.Values, Kinds: g.Kinds, NaNFraction: g.NaNFraction}
+	return synth.Fleet{
+		Prefix: prefix + "/" + g.Name, KeyScope: g.PlacementKey,
+		Seed: seed, RateHz: g.RateHz, Values: g.Values, Kinds: g.Kinds, NaNFraction: g.NaNFraction,
+	}
 }
 
 // CountFrames returns the number of frames in duration.
