@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 )
 
 // A target whose range has pending slices holds a section of them in memory. These limits
@@ -28,14 +29,12 @@ func newSectionLimiter() sectionLimiter {
 	return sectionLimiter{semaphore.NewWeighted(maxPendingTargets), semaphore.NewWeighted(maxLargeSections)}
 }
 
-// runTargets is admission.Run with one task for each element of states.
-func (l sectionLimiter) runTargets(
-	ctx context.Context, states []tree.RangeState, run func(ctx context.Context, index, maxSectionBytes int) error,
-) error {
+// limitVisitor returns visit within the limits, for one call whose targets have states.
+func (l sectionLimiter) limitVisitor(states []tree.RangeState, visit treeread.StreamVisitor) treeread.StreamVisitor {
 	callTargets := semaphore.NewWeighted(maxPendingTargetsPerCall)
-	return admission.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
+	return func(ctx context.Context, index int, reader *tree.Reader, exists bool) (err error) {
 		if states[index].Pending == nil {
-			return run(ctx, index, 0)
+			return visit(ctx, index, reader, exists)
 		}
 		for _, tokens := range []*semaphore.Weighted{callTargets, l.targets} {
 			admission.WaitForIO(ctx, func() { err = tokens.Acquire(ctx, 1) })
@@ -45,11 +44,11 @@ func (l sectionLimiter) runTargets(
 			defer tokens.Release(1)
 		}
 		if !l.largeSections.TryAcquire(1) {
-			return run(ctx, index, tree.DefaultMaxSectionBytes)
+			return visit(ctx, index, reader, exists)
 		}
 		defer l.largeSections.Release(1)
-		return run(ctx, index, largeSectionBytes)
-	})
+		return visit(ctx, index, reader.WithMaxSectionBytes(largeSectionBytes), exists)
+	}
 }
 
 // repeatAfterReplay repeats a call whose snapshot a replay has superseded. That

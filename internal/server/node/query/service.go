@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -115,21 +116,19 @@ func (s *service) buildPages(ctx context.Context, source Source, request *pb.Que
 func (s *service) fillPages(ctx context.Context, request *pb.QueryRequest, ids []series.StreamID, states []tree.RangeState,
 	response *pb.QueryResponse, responseBytes int,
 ) error {
-	return s.sections.runTargets(ctx, states, func(ctx context.Context, index, maxSectionBytes int) error {
-		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
-		exists := err == nil
-		if series.HasCode(err, series.CodeNotFound) {
-			reader = s.store.OpenEmptyStream()
-		} else if err != nil {
-			return err
-		}
-		builder := newPageBuilder(reader.WithMaxSectionBytes(maxSectionBytes), request, index, responseBytes)
+	targets := make([]treeread.Target, len(ids))
+	for index, id := range ids {
+		targets[index] = treeread.Target{State: states[index], ID: id, Interval: request.Targets[index].Interval.ToSeries()}
+	}
+	access := predictAccess(request, newPageBuilder(nil, request, 0, responseBytes).remainingBytes)
+	return s.store.VisitStreams(ctx, targets, access, s.sections.limitVisitor(states, func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
+		builder := newPageBuilder(reader, request, index, responseBytes)
 		response.Pages[index] = builder.page
 		if request.GetChanges() != nil {
 			return s.addChanges(ctx, builder, states[index], ids[index], request)
 		}
 		return builder.build(ctx, request, exists)
-	})
+	}))
 }
 
 // releaseAfterSend relies on the server, which ends ctx once it has written the
