@@ -46,6 +46,8 @@ type environment struct {
 	objectStore fault.ObjectStore
 	serverCores int
 	locations   workload.Locations
+	// removeDelays, if not nil, removes the links between the sites.
+	removeDelays func() error
 	// machine applies the episodes, if the run has any.
 	machine *fault.Machine
 	// clientAddressCount, if positive, is the number of addresses from which the clients connect in turn.
@@ -120,7 +122,7 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 		return err
 	}
 	e.locations = w.Cluster.AssignLocations()
-	if w.HasAction(workload.ActionBlockClients) {
+	if w.HasAction(workload.ActionBlockClients) || w.Cluster.Sites != nil {
 		e.clientAddressCount = fault.MaxClientCount
 	}
 	if options.Schedule != nil {
@@ -143,11 +145,12 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 	}
 	config := localcluster.Config{
 		Binary: options.Binary, DataDirectory: directory, ObjectStoreURL: e.objectStore.URL(),
-		NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
+		Sites: w.Cluster.Sites.GetLayout(), NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
 		JournalGroupCount: w.Cluster.JournalGroups, JournalGroupSize: w.Cluster.JournalGroupSize,
 		ExtraArgs: map[localcluster.Role][]string{
 			localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs, localcluster.RoleCoordinator: w.Cluster.CoordinatorArgs,
 		},
+		BeforeStart:        func(processes []localcluster.Process) error { return e.delaySites(w, processes) },
 		SeparateUnixGroups: w.FiltersPackets(), Secure: options.Secure,
 		Locations: e.locations.FormatFlags(), OmitsLocations: !bytes.Contains(help, []byte("--location")),
 	}
@@ -164,6 +167,19 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 	if err == nil && options.Schedule != nil {
 		e.machine = fault.NewLocalMachine(options.Schedule, e.local, e.objectStore)
 	}
+	return err
+}
+
+func (e *environment) delaySites(w workload.Workload, processes []localcluster.Process) (err error) {
+	if w.Cluster.Sites == nil {
+		return nil
+	}
+	if !w.DegradesLinks() {
+		if err := link.UseLargePackets(); err != nil {
+			return err
+		}
+	}
+	e.removeDelays, err = fault.DelaySites(w.Cluster.Sites, processes)
 	return err
 }
 
@@ -195,6 +211,9 @@ func (e *environment) close() (err error) {
 	}
 	if e.machine != nil {
 		err = errors.Join(err, e.machine.Close())
+	}
+	if e.removeDelays != nil {
+		err = errors.Join(err, e.removeDelays())
 	}
 	return err
 }

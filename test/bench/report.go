@@ -108,6 +108,8 @@ type StepReport struct {
 	EndedAtMs *float64        `json:"ended_at_ms"`
 	// MaxWriteStallMs covers the calls until the first step that starts after the end of this one.
 	MaxWriteStallMs *float64 `json:"max_write_stall_ms"`
+	// StallAtStartMs covers the calls that are due until the step ends or the next one starts.
+	StallAtStartMs *float64 `json:"stall_at_start_ms"`
 	// StallAfterEndMs counts only the time after EndedAtMs.
 	StallAfterEndMs *float64 `json:"stall_after_end_ms"`
 	// SettledAckP99Ms covers the calls until EndedAtMs, except for settlingTimeMs after the start of any step.

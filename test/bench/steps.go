@@ -41,7 +41,11 @@ func (s *StepReport) getEndMs() float64 {
 
 // measureLatencies sets the latencies of s from the sorted writes. laterSteps are those that started after s.
 func (s *StepReport) measureLatencies(writes []load.Sample, laterSteps []StepReport) {
-	endMs, nextStartMs := s.getEndMs(), math.Inf(1)
+	endMs, nextStartMs, aloneUntilMs := s.getEndMs(), math.Inf(1), s.getEndMs()
+	if len(laterSteps) > 0 {
+		aloneUntilMs = min(aloneUntilMs, laterSteps[0].AtMs-inFlightMarginMs)
+	}
+	s.StallAtStartMs = newDistribution(selectDue(writes, s.AtMs-inFlightMarginMs, aloneUntilMs), getLatency).findQuantile(1)
 	if index := slices.IndexFunc(laterSteps, func(later StepReport) bool { return later.AtMs >= endMs }); index >= 0 {
 		nextStartMs = laterSteps[index].AtMs
 		laterSteps = laterSteps[:index]

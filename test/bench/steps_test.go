@@ -21,7 +21,8 @@ func TestStepLatenciesExcludeSettlingTimesAndLaterSteps(t *testing.T) {
 	actual := StepReport{AtMs: 1000, EndedAtMs: new(10_000.0)}
 	actual.measureLatencies(writes, []StepReport{{AtMs: 5000}, {AtMs: 12_000}})
 	require.Equal(t, StepReport{
-		AtMs: 1000, EndedAtMs: new(10_000.0), MaxWriteStallMs: new(800.0), StallAfterEndMs: new(50.0), SettledAckP99Ms: new(60.0),
+		AtMs: 1000, EndedAtMs: new(10_000.0), MaxWriteStallMs: new(800.0), StallAtStartMs: new(700.0),
+		StallAfterEndMs: new(50.0), SettledAckP99Ms: new(60.0),
 	}, actual)
 }
 

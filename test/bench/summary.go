@@ -36,8 +36,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printLine("election", "%s (%s at %.1f s): election_ms=%.0f", fault.Process, fault.Action, fault.AtMs/1000, *fault.ElectionMs)
 	}
 	for _, step := range r.Steps[:min(len(r.Steps), maxSummaryLines)] {
-		printLine("fault", "%s (%d processes at %.1f s): max_write_stall_ms=%s stall_after_end_ms=%s settled_ack_p99_ms=%s",
-			step.Action, len(step.Processes), step.AtMs/1000, formatOptional(step.MaxWriteStallMs, 1),
+		printLine("fault", "%s (%d processes at %.1f s): stall_at_start_ms=%s max_write_stall_ms=%s stall_after_end_ms=%s settled_ack_p99_ms=%s",
+			step.Action, len(step.Processes), step.AtMs/1000, formatOptional(step.StallAtStartMs, 1), formatOptional(step.MaxWriteStallMs, 1),
 			formatOptional(step.StallAfterEndMs, 1), formatOptional(step.SettledAckP99Ms, 2))
 	}
 	if r.ScheduleReport != nil {

@@ -72,6 +72,8 @@ type Config struct {
 	// SeparateUnixGroups runs each process in its own Unix group, by which a
 	// packet filter can identify its sockets. It requires root.
 	SeparateUnixGroups bool
+	// BeforeStart, if set, receives the processes once they have their addresses, and before any of them runs.
+	BeforeStart func([]Process) error
 	// Secure turns on TLS and tokens. See Cluster.Credentials.
 	Secure bool
 	// Finalize makes Start raise the format version of data that an older release has stored.
@@ -113,6 +115,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	cluster, err := prepareCluster(config)
 	if err != nil {
 		return nil, err
+	}
+	if config.BeforeStart != nil {
+		if err := config.BeforeStart(cluster.Processes()); err != nil {
+			return nil, errors.Join(err, cluster.KillAll())
+		}
 	}
 	if config.OpensBackup {
 		if err := cluster.restoreConfigStore(ctx); err != nil {

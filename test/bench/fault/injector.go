@@ -50,7 +50,7 @@ type Event struct {
 
 // EndsProcess reports whether the action ends the process until it is undone.
 func (e *Event) EndsProcess() bool {
-	return e.Action == workload.ActionKill || e.Action == workload.ActionTerminate || e.Action == workload.ActionWipe
+	return slices.Contains([]workload.Action{workload.ActionKill, workload.ActionTerminate, workload.ActionWipe, workload.ActionCutPower}, e.Action)
 }
 
 // Config holds what an Injector acts on.
@@ -133,7 +133,7 @@ func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
 	}
 	i.stepCount++
 	events := i.prepareEvents(ctx, fault, processes)
-	if slices.Contains(fault.Targets, workload.TargetEtcdLeader) {
+	if slices.Contains(fault.Targets, workload.TargetEtcdLeader) || slices.Contains(fault.Targets, workload.TargetBusiestSite) {
 		if err := i.measureElection(ctx, events); err != nil {
 			return err
 		}
@@ -175,7 +175,7 @@ func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
 	return nil
 }
 
-// measureElection starts to wait for the successor of the etcd leader, which is the process of one of events.
+// measureElection starts to wait for the successor of the etcd leader, if that is the process of one of events.
 func (i *Injector) measureElection(ctx context.Context, events []*Event) error {
 	status, err := i.Monitor.GetEtcdStatus(ctx)
 	if err != nil {

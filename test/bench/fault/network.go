@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/bench/workload"
 )
@@ -43,6 +45,8 @@ func (i *Injector) applyToNetwork(fault workload.Fault, endpoints []localcluster
 	switch action := fault.Action; action {
 	case workload.ActionBlockClients:
 		return blockClients(endpoints, fault.Clients)
+	case workload.ActionCutPower:
+		return i.cutPower(endpoints)
 	case workload.ActionDegradeLink:
 		var applied undoStack
 		for _, host := range endpointsByHost {
@@ -68,10 +72,34 @@ func blockClients(endpoints []localcluster.Process, clientCount int) (undo func(
 	if clientCount == 0 || clientCount > MaxClientCount {
 		clientCount = MaxClientCount
 	}
-	clients := fmt.Sprintf("{ %s-%s }", getClientAddress(0), getClientAddress(clientCount-1))
-	table.addDropRule(flows.sent + " ip daddr " + clients)
-	table.addDropRule(flows.received + " ip saddr " + clients)
+	clients := matchClients(clientCount)
+	table.addDropRule(flows.sent + " " + clients.received)
+	table.addDropRule(flows.received + " " + clients.sent)
 	return table.install()
+}
+
+// matchClients matches the packets of the first clientCount clients.
+func matchClients(clientCount int) packetMatch {
+	return matchAddresses([]string{fmt.Sprintf("%s-%s", getClientAddress(0), getClientAddress(clientCount-1))})
+}
+
+// cutPower kills processes after it has cut them off, so that no peer sees their connections close.
+func (i *Injector) cutPower(processes []localcluster.Process) (undo func() error, err error) {
+	reconnect, err := dropPackets(processes, true, true)
+	if err != nil {
+		return nil, err
+	}
+	var killing errgroup.Group
+	for _, process := range processes {
+		killing.Go(func() error { return i.Cluster.Kill(process.Name) })
+	}
+	return func() error {
+		err := errors.Join(killing.Wait(), reconnect())
+		for _, process := range processes {
+			err = errors.Join(err, i.Cluster.Restart(process.Name))
+		}
+		return err
+	}, nil
 }
 
 // degradeLink sends the packets between the endpoints of host and all other

@@ -44,7 +44,7 @@ func (t *filterTable) add(objectType, format string, arguments ...any) {
 }
 
 // addDropRule drops packets on input. A drop on output would return an error to the sender.
-func (t *filterTable) addDropRule(match string) { t.add("rule", "input iifname lo %s drop", match) }
+func (t *filterTable) addDropRule(match string) { t.add("rule", "input %s drop", match) }
 
 // addLink opens one direction of a link for the packets that fit one of matches.
 // A packet passes all links that apply to it, in the order of their marks.

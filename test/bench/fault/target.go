@@ -41,6 +41,12 @@ func (i *Injector) resolveTarget(ctx context.Context, target string, chosen []lo
 		status, err := i.Monitor.GetEtcdStatus(ctx)
 		return []string{localcluster.CoordinatorName(status.LeaderIndex)}, err
 	}
+	switch target {
+	case workload.TargetBusiestSite:
+		return i.listBusiestDomain(func(location workload.Location) string { return location.Site }), nil
+	case workload.TargetBusiestHost:
+		return i.listBusiestDomain(func(location workload.Location) string { return location.Host }), nil
+	}
 	role, isRandom := randomTargetRoles[target]
 	if target == workload.TargetSuccessor {
 		role = localcluster.RoleNode
@@ -66,6 +72,25 @@ func (i *Injector) resolveTarget(ctx context.Context, target string, chosen []lo
 		name = i.findSuccessor(candidates, name)
 	}
 	return []string{name}, nil
+}
+
+// listBusiestDomain returns the processes in the failure domain whose nodes own the most ranges.
+func (i *Injector) listBusiestDomain(getDomain func(workload.Location) string) (names []string) {
+	state, rangeCounts, busiest := i.Monitor.Snapshot(), map[string]int{}, ""
+	for _, r := range state.Ranges {
+		if state.IsOpen(r.Owner) {
+			domain := getDomain(i.Locations[state.Journals[r.Owner].Node])
+			if rangeCounts[domain]++; rangeCounts[domain] > rangeCounts[busiest] {
+				busiest = domain
+			}
+		}
+	}
+	for _, process := range i.Cluster.Processes() {
+		if getDomain(i.Locations[process.Name]) == busiest {
+			names = append(names, process.Name)
+		}
+	}
+	return names
 }
 
 // findSuccessor returns the candidate that owns the range with the most pending

@@ -80,6 +80,14 @@ var configureNamespace = sync.OnceValue(func() error {
 	return prepareRouting()
 })
 
+// UseLargePackets gives the private namespace the usual MTU of a loopback device. That saves CPU time if no link loses packets.
+func UseLargePackets() error {
+	if err := CheckSupport(); err != nil {
+		return err
+	}
+	return runIPCommands(fmt.Sprintf("link set lo mtu %d", maxPacketBytes))
+}
+
 // prepareRouting lets the rules of Open take precedence over the delivery to local addresses.
 func prepareRouting() error {
 	// Early demultiplexing delivers a packet of an established connection without a route lookup.

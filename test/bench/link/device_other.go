@@ -15,6 +15,9 @@ func CheckSupport() error { return errors.New("a link fault needs Linux") }
 // EnterPrivateNamespace fails as CheckSupport does.
 func EnterPrivateNamespace() error { return CheckSupport() }
 
+// UseLargePackets fails as CheckSupport does.
+func UseLargePackets() error { return CheckSupport() }
+
 // DedicateMachine fails as CheckSupport does.
 func DedicateMachine(netip.Addr) (restore func() error, err error) { return nil, CheckSupport() }
 

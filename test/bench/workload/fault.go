@@ -16,6 +16,7 @@ const (
 	ActionPause           Action = "pause"
 	ActionThrottle        Action = "throttle"
 	ActionPartition       Action = "partition"
+	ActionCutPower        Action = "cut_power"
 	ActionDropSent        Action = "drop_sent"
 	ActionDropReceived    Action = "drop_received"
 	ActionDegradeLink     Action = "degrade_link"
@@ -35,7 +36,7 @@ const (
 
 // FiltersPackets reports whether the action needs a packet filter.
 func (a Action) FiltersPackets() bool {
-	return a == ActionPartition || a == ActionDropSent || a == ActionDropReceived ||
+	return a == ActionPartition || a == ActionCutPower || a == ActionDropSent || a == ActionDropReceived ||
 		a == ActionDegradeLink || a == ActionBlockClients
 }
 
@@ -61,7 +62,9 @@ const (
 // The targets that are resolved when their fault starts.
 const (
 	TargetEtcdLeader        = "etcd_leader"
-	TargetSuccessor         = "successor" // The node with the longest list of pending slices.
+	TargetSuccessor         = "successor"    // The node with the longest list of pending slices.
+	TargetBusiestSite       = "busiest_site" // All processes in the site whose nodes own the most ranges.
+	TargetBusiestHost       = "busiest_host"
 	TargetRandomNode        = "random_node"
 	TargetRandomJournal     = "random_journal"
 	TargetRandomCoordinator = "random_coordinator"

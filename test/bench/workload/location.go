@@ -8,8 +8,8 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 )
 
-// Location holds the failure domains of a process. Rack is empty in a cluster of one rack.
-type Location struct{ Rack, Host string }
+// Location holds the failure domains of a process. Site is empty in a cluster of one site, and Rack if that has one rack.
+type Location struct{ Site, Rack, Host string }
 
 // Locations maps the names of processes to their locations.
 type Locations map[string]Location
@@ -21,35 +21,38 @@ func (l Locations) GetHost(name string) string { return cmp.Or(l[name].Host, nam
 func (l Locations) FormatFlags() map[string]string {
 	flags := map[string]string{}
 	for name, location := range l {
-		flags[name] = path.Join(location.Rack, location.Host)
+		flags[name] = path.Join(location.Site, location.Rack, location.Host)
 	}
 	return flags
 }
 
 // AssignLocations puts consecutive nodes on one host. It distributes the hosts,
-// the members of each journal group and the coordinators over the racks in turn.
+// the members of each journal group and the coordinators over the sites in turn, and over the racks of each.
 func (c Cluster) AssignLocations() Locations {
-	locations := Locations{}
-	assign := func(name, host string, hostIndex int) {
+	locations, sites := Locations{}, c.Sites.GetLayout()
+	assign := func(name, host string, hostIndex, siteCount int) {
 		location := Location{Host: host}
-		if c.Racks > 1 {
-			location.Rack = fmt.Sprintf("rack-%d", hostIndex%c.Racks)
+		if sites.Count > 1 {
+			location.Site = localcluster.SiteName(hostIndex % siteCount)
+		}
+		if c.Racks > 1 || sites.Count > 1 {
+			location.Rack = fmt.Sprintf("rack-%d", hostIndex/siteCount%c.Racks)
 		}
 		locations[name] = location
 	}
 	for index := range c.Nodes {
 		hostIndex := index / c.NodesPerHost
-		assign(localcluster.NodeName(index), fmt.Sprintf("host-%d", hostIndex), hostIndex)
+		assign(localcluster.NodeName(index), fmt.Sprintf("host-%d", hostIndex), hostIndex, sites.GetFullSiteCount())
 	}
 	for group := range max(c.JournalGroups, 1) {
-		for member := range cmp.Or(c.JournalGroupSize, localcluster.DefaultJournalGroupSize) {
+		for member := range cmp.Or(c.JournalGroupSize, sites.GetDefaultMemberCount()) {
 			name := localcluster.JournalName(group, member)
-			assign(name, name, member)
+			assign(name, name, member, sites.Count)
 		}
 	}
-	for index := range localcluster.CoordinatorCount {
+	for index := range sites.GetDefaultMemberCount() {
 		name := localcluster.CoordinatorName(index)
-		assign(name, name, index)
+		assign(name, name, index, sites.Count)
 	}
 	return locations
 }

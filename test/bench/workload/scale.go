@@ -9,6 +9,7 @@ import (
 // The least values that scaling produces.
 const (
 	minNodeCount     = 4
+	minHostsPerSite  = 3
 	minRangesPerNode = 16
 	minJournalQuota  = 1 << 20
 	minQueryRate     = 10
@@ -41,6 +42,7 @@ func (w Workload) Scale(factor float64) Workload {
 	if slices.ContainsFunc(w.Victims, func(victim Victim) bool { return victim.InLeaderRack }) {
 		minHostCount = max(minHostCount, w.countVictims()*w.Cluster.Racks)
 	}
+	minHostCount = max(minHostCount, minHostsPerSite*w.Cluster.Sites.GetLayout().GetFullSiteCount())
 	w.Cluster.Nodes = scale(w.Cluster.Nodes, minHostCount)
 	w.Cluster.NodesPerHost = min(original.NodesPerHost, max(1, w.Cluster.Nodes/minHostCount))
 	hostLoadFactor := factor * w.Cluster.getHostShare() / original.getHostShare()
@@ -107,8 +109,11 @@ func (w Workload) WithDuration(duration time.Duration) Workload {
 // FiltersPackets reports whether a fault of w needs a packet filter.
 func (w Workload) FiltersPackets() bool {
 	filtersPackets := func(fault Fault) bool { return fault.Action.FiltersPackets() }
-	return w.Episodes != nil || slices.ContainsFunc(slices.Concat(w.Faults, w.RandomFaults), filtersPackets)
+	return w.EmulatesLinks() || slices.ContainsFunc(slices.Concat(w.Faults, w.RandomFaults), filtersPackets)
 }
 
-// EmulatesLinks reports whether a fault of w needs an emulated link.
-func (w Workload) EmulatesLinks() bool { return w.Episodes != nil || w.HasAction(ActionDegradeLink) }
+// DegradesLinks reports whether a fault of w needs an emulated link.
+func (w Workload) DegradesLinks() bool { return w.Episodes != nil || w.HasAction(ActionDegradeLink) }
+
+// EmulatesLinks reports whether a fault or the sites of w need an emulated link.
+func (w Workload) EmulatesLinks() bool { return w.DegradesLinks() || w.Cluster.Sites != nil }

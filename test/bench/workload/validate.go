@@ -15,7 +15,7 @@ const maxRateHz = 1_000_000
 var (
 	targetedActions = []Action{
 		ActionKill, ActionTerminate, ActionWipe, ActionPause, ActionThrottle, ActionPartition, ActionDropSent, ActionDropReceived,
-		ActionDegradeLink, ActionBlockClients, ActionRestartLoop, ActionReplaceReplica,
+		ActionCutPower, ActionDegradeLink, ActionBlockClients, ActionRestartLoop, ActionReplaceReplica,
 	}
 	globalActions = []Action{
 		ActionStopObjectStore, ActionEvictPageCache, ActionRestoreConfigStore, ActionCopyConfigStore, ActionRollBackConfigStore, ActionUndo,
@@ -106,7 +106,8 @@ func (w *Workload) validate() error {
 			return fmt.Errorf("fault %d: a random fault needs a positive delay", index)
 		}
 	}
-	return errors.Join(w.Queries.validate(), w.validatePhases(), w.validateBackground(), w.validateEpisodes(), w.Cluster.S3.validate(), w.Devices.validate())
+	return errors.Join(w.Queries.validate(), w.validatePhases(), w.validateBackground(), w.validateEpisodes(),
+		w.Cluster.Sites.validate(), w.Cluster.S3.validate(), w.Devices.validate())
 }
 
 func (w *Workload) validatePhases() error {

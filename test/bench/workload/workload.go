@@ -90,6 +90,8 @@ type Cluster struct {
 	// NodesPerHost and Racks define the failure domains. See AssignLocations.
 	NodesPerHost int `json:"nodes_per_host"`
 	Racks        int `json:"racks"`
+	// Sites is nil for one site.
+	Sites *Sites `json:"sites"`
 	// ServerCores confines the servers to that many cores, and the load to the others.
 	ServerCores int `json:"server_cores"`
 	// Retention, if positive, is the age at which the cluster deletes points. Older points need not be readable.
