@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
@@ -50,10 +51,14 @@ type Client struct {
 	queryServices *sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
 	callPacers    *sync.Map // From address to *callPacer.
 	verifiedNames *verifiedNames
+	// hasOwnStatusReply says that an owner has reported formernames.OwnStatusStreams, which the routes may lack.
+	hasOwnStatusReply *atomic.Bool
 	// snapshot is set in a result of OpenSnapshot, which shares all other fields.
 	snapshot series.Snapshot
 	// usesArithmeticMeans is set in a result of WithArithmeticMeans, and keepsFlaggedSamples in one of WithFlaggedSamples.
 	usesArithmeticMeans, keepsFlaggedSamples bool
+	// omitsFlaggedPoints is set in a result of WithoutFlaggedSamples.
+	omitsFlaggedPoints bool
 	// run is set in a result of WithRun, and observeConflict in one of WithConflictObserver.
 	run             *series.RunID
 	observeConflict func(series.StreamID)
@@ -84,6 +89,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 		}
 	}
 	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map), verifiedNames: new(verifiedNames)}
+	c.hasOwnStatusReply = new(atomic.Bool)
 	c.dialer.SetDialFunc(options.DialContext)
 	c.dialer.DetectGateway(ctx)
 	c.dialer.DetectMismatchObserver(ctx)

@@ -71,8 +71,9 @@ func (c *Client) MayHaveFormerOwnIDs() bool {
 }
 
 // MayHaveOwnStatusStreams reports whether the cluster may have a status stream with an ID of its own.
+// The result covers every write that was acknowledged before the start of a completed query of c.
 func (c *Client) MayHaveOwnStatusStreams() bool {
-	return c.routes.getTable().formerNames.MayHave(formernames.OwnStatusStreams)
+	return c.hasOwnStatusReply.Load() || c.routes.getTable().formerNames.MayHave(formernames.OwnStatusStreams)
 }
 
 // MayHaveInfluxOrganizations reports whether a release up to 0.4.0 may have stored a stream of an InfluxDB organization.
@@ -174,23 +175,32 @@ func (w *Writer) cancelIfUnlisted(ack *Ack, runs []Run) {
 	}()
 }
 
-func hasPlainNames(streams []series.Stream) bool {
-	return !slices.ContainsFunc(streams, func(stream series.Stream) bool { return !series.IsPlainName(stream.Name) })
+// needsResolution reports whether a write to stream must pass resolveWrittenStreams.
+func (c *Client) needsResolution(stream series.Stream) bool {
+	return !series.IsPlainName(stream.Name) || c.isUnannouncedStatus(stream)
+}
+
+// isUnannouncedStatus reports whether the owner of stream refuses it until the cluster has recorded its first status stream with an ID of its own.
+func (c *Client) isUnannouncedStatus(stream series.Stream) bool {
+	return formernames.IsOwnStatusStream(stream) && c.routes.getTable().formerNames.CheckOwnStatusWrite(stream) != nil
 }
 
 // resolveWrittenStreams returns streams with the IDs that their names have in this cluster, and does not modify its argument.
 // It reads metadata only for a name of the form NAME@UUID, and for a placement key before format version 5.
 // Unless isDeletion is set, it creates each missing stream NAME@UUID.
 func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Stream, isDeletion bool) ([]series.Stream, error) {
-	if hasPlainNames(streams) {
+	if !slices.ContainsFunc(streams, c.needsResolution) {
 		return streams, nil
 	}
 	record := c.waitForListing(ctx)
 	streams = slices.Clone(streams)
-	var unverified []*series.Stream
+	var unverified, unannounced []*series.Stream
 	for index := range streams {
 		stream := &streams[index]
 		_, suffixID, hasID := series.CutIDSuffix(stream.Name)
+		if !hasID && !isDeletion && c.isUnannouncedStatus(*stream) {
+			unannounced = append(unannounced, stream)
+		}
 		switch {
 		case series.IsPlainName(stream.Name):
 		case formernames.IsFormer(*stream):
@@ -210,6 +220,9 @@ func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Str
 	missing, err := c.verifyNames(ctx, record.GetPhase(), unverified)
 	if err == nil && !isDeletion && len(missing) > 0 {
 		err = c.createVerifiedStreams(ctx, missing)
+	}
+	if err == nil && len(unannounced) > 0 { // The other writes of the caller's Writer would wait behind the refusal.
+		err = c.createStreams(ctx, unannounced)
 	}
 	if err != nil {
 		return nil, err
@@ -276,6 +289,15 @@ func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, strea
 // createVerifiedStreams creates streams without points, and then calls verifyNames. An owner keeps
 // the first name that it receives, so only one of two concurrent calls for "a@UUID" and "b@UUID" succeeds.
 func (c *Client) createVerifiedStreams(ctx context.Context, streams []*series.Stream) error {
+	err := c.createStreams(ctx, streams)
+	if err == nil {
+		_, err = c.verifyNames(ctx, formernames.Listed, streams)
+	}
+	return err
+}
+
+// createStreams uses a Writer of its own.
+func (c *Client) createStreams(ctx context.Context, streams []*series.Stream) error {
 	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: creationTimeout})
 	defer writer.Close()
 	ack := writer.newAck() // The number of the request belongs to the caller's write.
@@ -285,9 +307,6 @@ func (c *Client) createVerifiedStreams(ctx context.Context, streams []*series.St
 	_, err := writer.submitWrite(ctx, ack)
 	if err == nil {
 		err = ack.Wait(ctx)
-	}
-	if err == nil {
-		_, err = c.verifyNames(ctx, formernames.Listed, streams)
 	}
 	return err
 }
@@ -299,7 +318,7 @@ func newSharedIDError(stream series.Stream, otherName string) error {
 
 // resolveRuns is resolveWrittenStreams for the streams of runs.
 func (c *Client) resolveRuns(ctx context.Context, runs []Run) ([]Run, error) {
-	if !slices.ContainsFunc(runs, func(run Run) bool { return !series.IsPlainName(run.Stream.Name) }) {
+	if !slices.ContainsFunc(runs, func(run Run) bool { return c.needsResolution(run.Stream) }) {
 		return runs, nil
 	}
 	streams := make([]series.Stream, len(runs))

@@ -29,6 +29,9 @@ const (
 // only that of the columns. The rows are valid until the next iteration. If the
 // result is incomplete, the last element is an error.
 func (c *Client) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
+	if c.omitsFlaggedPoints && tolerance >= 0 {
+		return c.joinFilteredPoints(ctx, ids, interval, tolerance)
+	}
 	return func(yield func(series.Rows, error) bool) {
 		j, err := c.newJoiner(ids, interval, tolerance)
 		for err == nil {

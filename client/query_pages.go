@@ -7,6 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -81,6 +82,9 @@ func (c *Client) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest
 		}
 		if len(response.Pages) != len(indexes) {
 			return series.Errorf(series.CodeDataLoss, "response has %d pages for %d streams", len(response.Pages), len(indexes))
+		}
+		if formernames.Features(response.NameFeatures)&formernames.OwnStatusStreams != 0 {
+			c.hasOwnStatusReply.Store(true)
 		}
 		for position, page := range response.Pages {
 			current := cursors[indexes[position]]

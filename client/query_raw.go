@@ -32,6 +32,9 @@ func (c *Client) Raw(ctx context.Context, id series.StreamID, interval series.In
 
 // RawMany is Raw for each of ids. The results share one allocation.
 func (c *Client) RawMany(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
+	if c.omitsFlaggedPoints {
+		return c.collectFilteredPoints(ctx, ids, interval)
+	}
 	var chunks []*pb.Chunk
 	counts := make([]int, len(ids))
 	for part, err := range c.scanPages(ctx, rawQuery, ids, interval) {
@@ -56,6 +59,9 @@ func (c *Client) RawMany(ctx context.Context, ids []series.StreamID, interval se
 // the second, and so on, in bounded memory. The points of a part are valid until
 // the next iteration. If the result is incomplete, the last element is an error.
 func (c *Client) ScanRaw(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[series.Points], error] {
+	if c.omitsFlaggedPoints {
+		return c.scanFilteredPoints(ctx, ids, interval)
+	}
 	return func(yield func(Part[series.Points], error) bool) {
 		var points series.Points
 		for page, err := range c.scanPages(ctx, rawQuery, ids, interval) {

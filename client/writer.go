@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,7 +141,7 @@ func (w *Writer) NewStreamSet(streams []series.Stream) (*StreamSet, error) {
 		return nil, err
 	}
 	set := &StreamSet{writer: w}
-	if hasPlainNames(streams) {
+	if !slices.ContainsFunc(streams, w.client.needsResolution) {
 		set.layout.Store(producer.NewLayout(streams, w.client.RangeCount()))
 		return set, nil
 	}

@@ -12,6 +12,18 @@ type Point struct {
 	Value float64
 }
 
+// CoverPoints returns the smallest interval that contains those of points that are not nil.
+func CoverPoints(points []*Point) Interval {
+	interval := Interval{Start: EndOfTime, End: MinTime}
+	for _, point := range points {
+		if point != nil {
+			interval = Interval{Start: min(interval.Start, point.Time), End: max(interval.End, point.Time+1)}
+		}
+	}
+	interval.Start = min(interval.Start, interval.End)
+	return interval
+}
+
 // Slice returns the points with the indexes [start, end). It shares memory with p.
 func (p Points) Slice(start, end int) Points {
 	return Points{Times: p.Times[start:end], Values: p.Values[start:end]}

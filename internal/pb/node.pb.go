@@ -225,10 +225,12 @@ func (x *OwnerRoutes) GetLocation() string {
 }
 
 type ListFormerNamesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	// If not 0, the call lists nothing, and returns once the node has seen these features of the record.
+	AwaitedFeatures uint32 `protobuf:"varint,2,opt,name=awaited_features,json=awaitedFeatures,proto3" json:"awaited_features,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListFormerNamesRequest) Reset() {
@@ -266,6 +268,13 @@ func (x *ListFormerNamesRequest) GetRanges() []uint32 {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ListFormerNamesRequest) GetAwaitedFeatures() uint32 {
+	if x != nil {
+		return x.AwaitedFeatures
+	}
+	return 0
 }
 
 type ListFormerNamesResponse struct {
@@ -1097,9 +1106,10 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
-	"\blocation\x18\x05 \x01(\tR\blocation\"0\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\"[\n" +
 	"\x16ListFormerNamesRequest\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\x92\x01\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12)\n" +
+	"\x10awaited_features\x18\x02 \x01(\rR\x0fawaitedFeatures\"\x92\x01\n" +
 	"\x17ListFormerNamesResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +

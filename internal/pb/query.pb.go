@@ -353,8 +353,10 @@ func (x *DescribeDeclarationsRequest) GetTargets() []*QueryRequest_Target {
 }
 
 type QueryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pages         []*Page                `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // One for each target.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pages []*Page                `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // One for each target.
+	// The flags of the record of former names, as the node had them after the call's start. The routes of the caller can be older.
+	NameFeatures  uint32 `protobuf:"varint,2,opt,name=name_features,json=nameFeatures,proto3" json:"name_features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *QueryResponse) GetPages() []*Page {
 	return nil
 }
 
+func (x *QueryResponse) GetNameFeatures() uint32 {
+	if x != nil {
+		return x.NameFeatures
+	}
+	return 0
+}
+
 // A part of the result for one stream. An unknown stream has no points.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -411,10 +420,12 @@ type Page struct {
 	HasConflicts bool        `protobuf:"varint,8,opt,name=has_conflicts,json=hasConflicts,proto3" json:"has_conflicts,omitempty"`
 	Conflicts    []*Conflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Confirms Raw.run. A node of release 0.4.0 ignores that, and has only ordinary writes.
-	IsRunSelected bool        `protobuf:"varint,10,opt,name=is_run_selected,json=isRunSelected,proto3" json:"is_run_selected,omitempty"`
-	Changes       []*Interval `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRunSelected bool `protobuf:"varint,10,opt,name=is_run_selected,json=isRunSelected,proto3" json:"is_run_selected,omitempty"`
+	// The page has, or summarizes, the stored points whatever their status words are. Such a page of release 0.4.0 lacks this field.
+	IncludesFlaggedSamples bool        `protobuf:"varint,11,opt,name=includes_flagged_samples,json=includesFlaggedSamples,proto3" json:"includes_flagged_samples,omitempty"`
+	Changes                []*Interval `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
@@ -513,6 +524,13 @@ func (x *Page) GetConflicts() []*Conflict {
 func (x *Page) GetIsRunSelected() bool {
 	if x != nil {
 		return x.IsRunSelected
+	}
+	return false
+}
+
+func (x *Page) GetIncludesFlaggedSamples() bool {
+	if x != nil {
+		return x.IncludesFlaggedSamples
 	}
 	return false
 }
@@ -1828,9 +1846,10 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\x06R\x05sinceB\x06\n" +
 	"\x04kind\"Y\n" +
 	"\x1bDescribeDeclarationsRequest\x12:\n" +
-	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\"8\n" +
+	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\"]\n" +
 	"\rQueryResponse\x12'\n" +
-	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\"\xac\x04\n" +
+	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\x12#\n" +
+	"\rname_features\x18\x02 \x01(\rR\fnameFeatures\"\xe6\x04\n" +
 	"\x04Page\x123\n" +
 	"\tremainder\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\tremainder\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.phasordb.v1.ChunkR\x06chunks\x124\n" +
@@ -1844,7 +1863,8 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\rhas_conflicts\x18\b \x01(\bR\fhasConflicts\x123\n" +
 	"\tconflicts\x18\t \x03(\v2\x15.phasordb.v1.ConflictR\tconflicts\x12&\n" +
 	"\x0fis_run_selected\x18\n" +
-	" \x01(\bR\risRunSelected\x12/\n" +
+	" \x01(\bR\risRunSelected\x128\n" +
+	"\x18includes_flagged_samples\x18\v \x01(\bR\x16includesFlaggedSamples\x12/\n" +
 	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"g\n" +
 	"\bConflict\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x14\n" +

@@ -661,6 +661,11 @@ func (m *QueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NameFeatures != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameFeatures))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Pages) > 0 {
 		for iNdEx := len(m.Pages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Pages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -717,6 +722,16 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x72
 		}
+	}
+	if m.IncludesFlaggedSamples {
+		i--
+		if m.IncludesFlaggedSamples {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsRunSelected {
 		i--
@@ -1849,6 +1864,9 @@ func (m *QueryResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NameFeatures != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NameFeatures))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1903,6 +1921,9 @@ func (m *Page) SizeVT() (n int) {
 		}
 	}
 	if m.IsRunSelected {
+		n += 2
+	}
+	if m.IncludesFlaggedSamples {
 		n += 2
 	}
 	if len(m.Changes) > 0 {

@@ -28,6 +28,16 @@ Two gaps remain:
 - The checkpoint follows the bit, and the write does not wait for it. A restore from the checkpoint before it lacks the bit until the next write to such a stream.
   Waiting would need a second bit, or a checkpoint by each new owner, which would make writes depend on the object store after every takeover.
 
+### Both gaps, closed later
+
+The owner now sets the bit, saves the checkpoint, waits until the owner of every range has seen the bit, and only then sets a second bit, which permits the write. Every reply to a query
+carries the first bit. The model got a reader and the owner that it asks, before the code changed. It catches a write that is accepted after the first bit, a confirmation that does not wait, and a reader that ignores the reply.
+
+Two other designs were argued. Each owner could report whether its own ranges have such a stream, which needs no config store, but every lookup would then ask all nodes.
+Or a stream with a derived ID could never have an untagged status stream with its own ID, which is the original wrong answer under another name.
+
+The refused write used to block the other writes of its `Writer`, and so those of a whole gateway (S40). The client now creates the stream through a `Writer` of its own first.
+
 ## A read by the literal ID of a keyed name (W26)
 
 The goal was to refuse a client that derives IDs as 0.4.0 did. Its writes have the name, and are refused. Its queries have only the 16 bytes of the ID, and no version of the client.

@@ -68,46 +68,66 @@ func TestFormerNames(t *testing.T) {
 	})
 }
 
-// The model of the feature OwnStatusStreams has one such stream, whose owner's view of the config store can be stale.
+// The model of the feature OwnStatusStreams has one such stream. Its owner, the owner of the derived ID of its name (the candidate)
+// and a reader each have a view of the config store that can be stale. The reader asks the candidate, and searches if either has the feature.
 const (
-	acceptsDuringListing defect = "the owner accepts the stream during the listing"
-	acceptsBeforeFeature defect = "the owner accepts the stream while it adds the feature"
+	acceptsDuringListing      defect = "the owner accepts the stream during the listing"
+	acceptsBeforeConfirmation defect = "the owner accepts the stream once it has added the feature"
+	skipsConfirmation         defect = "the confirmation does not wait for the other owners"
+	ignoresReply              defect = "the reader uses only its own view"
 
-	statusStreamIsUnrecorded = "the stream exists, and the record lacks the feature"
+	statusStreamIsMissed = "the stream exists, and a reader does not search for it"
 )
 
+type ownStatusRecord struct {
+	phase                   namePhase
+	hasFeature, isConfirmed bool
+}
+
 type ownStatusState struct {
-	phase, ownerPhase                         namePhase
+	stored, owner, candidate, reader          ownStatusRecord
 	hasStream, hasReply, isInReply, isRefused bool
-	hasFeature, ownerHasFeature               bool
+	hasCandidateConfirmed                     bool
 }
 
 func expandOwnStatus(seeded defect, s ownStatusState, visit Visitor[ownStatusState]) {
 	step := func(isEnabled bool, action string, apply func(next *ownStatusState)) {
 		if isEnabled {
 			next, violation := s, ""
-			if apply(&next); next.hasStream && next.phase == namesListed && !next.hasFeature {
-				violation = statusStreamIsUnrecorded
+			apply(&next)
+			searches := next.reader.phase != namesListed || next.reader.hasFeature || next.candidate.hasFeature && seeded != ignoresReply
+			if next.hasStream && !searches {
+				violation = statusStreamIsMissed
 			}
 			visit(action, next, violation)
 		}
 	}
-	isAccepted := s.ownerPhase == namesUnfinalized || s.ownerHasFeature ||
-		s.ownerPhase == namesListing && seeded == acceptsDuringListing || s.isRefused && seeded == acceptsBeforeFeature
-	step(s.phase == namesUnfinalized, "finalize", func(next *ownStatusState) { next.phase = namesListing })
-	step(true, "update the owner's view", func(next *ownStatusState) { next.ownerPhase, next.ownerHasFeature = s.phase, s.hasFeature })
+	isAccepted := s.owner.phase == namesUnfinalized || s.owner.isConfirmed ||
+		s.owner.phase == namesListing && seeded == acceptsDuringListing || s.owner.hasFeature && seeded == acceptsBeforeConfirmation
+	step(s.stored.phase == namesUnfinalized, "finalize", func(next *ownStatusState) { next.stored.phase = namesListing })
+	step(true, "update the owner's view", func(next *ownStatusState) { next.owner = s.stored })
+	step(true, "update the view of the candidate, or transfer its range", func(next *ownStatusState) { next.candidate = s.stored })
+	step(true, "update the reader's view", func(next *ownStatusState) { next.reader = s.stored })
 	step(isAccepted, "accept a write", func(next *ownStatusState) { next.hasStream = true })
 	step(!isAccepted, "refuse a write", func(next *ownStatusState) { next.isRefused = true })
-	step(s.ownerPhase == namesListing, "list", func(next *ownStatusState) { next.hasReply, next.isInReply = true, s.hasStream })
-	step(s.phase == namesListing && s.hasReply, "store the record", func(next *ownStatusState) { next.phase, next.hasFeature = namesListed, s.isInReply })
-	step(s.phase == namesListed && s.isRefused, "add the feature", func(next *ownStatusState) { next.hasFeature = true })
+	step(s.owner.phase == namesListing, "list", func(next *ownStatusState) { next.hasReply, next.isInReply = true, s.hasStream })
+	step(s.stored.phase == namesListing && s.hasReply, "store the record", func(next *ownStatusState) {
+		next.stored = ownStatusRecord{namesListed, s.isInReply, s.isInReply}
+	})
+	step(s.stored.phase == namesListed && s.isRefused, "add the feature", func(next *ownStatusState) { next.stored.hasFeature = true })
+	step(s.candidate.hasFeature, "answer the confirmation", func(next *ownStatusState) { next.hasCandidateConfirmed = true })
+	step(s.stored.hasFeature && (s.hasCandidateConfirmed || seeded == skipsConfirmation), "store the confirmation", func(next *ownStatusState) {
+		next.stored.isConfirmed = true
+	})
 }
 
 func TestOwnStatusStreams(t *testing.T) {
 	checkModel(t, map[defect]string{
-		"":                   "",
-		acceptsDuringListing: statusStreamIsUnrecorded,
-		acceptsBeforeFeature: statusStreamIsUnrecorded,
+		"":                        "",
+		acceptsDuringListing:      statusStreamIsMissed,
+		acceptsBeforeConfirmation: statusStreamIsMissed,
+		skipsConfirmation:         statusStreamIsMissed,
+		ignoresReply:              statusStreamIsMissed,
 	}, func(seeded defect) Result {
 		return Search(ownStatusState{}, func(s ownStatusState, visit Visitor[ownStatusState]) { expandOwnStatus(seeded, s, visit) })
 	})

@@ -15,10 +15,9 @@ import (
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/clustertest"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestKnownIssueFirstOwnStatusStreamBlocksItsGateway(t *testing.T) {
+func TestFirstOwnStatusStreamBlocksNoOtherWrite(t *testing.T) {
 	t.Parallel()
 	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
 	started := clustertest.Start(t, localcluster.Config{NodeCount: 1})
@@ -46,9 +45,13 @@ func TestKnownIssueFirstOwnStatusStreamBlocksItsGateway(t *testing.T) {
 		require.NoError(t, started.Pause(name))
 	}
 	require.NoError(t, writeStream(time.Minute, `"name":"other"`), "a write needs no config store")
-	go func() { _ = writeStream(time.Minute, fmt.Sprintf(`"name":"pmu/status","id":%q`, uuid.New())) }() // It waits for the config store.
-	expectedfailure.RequireIntermittentFailure(t, 15, func(int) error {
+	statusResult := make(chan error, 1)
+	go func() {
+		statusResult <- writeStream(time.Minute, fmt.Sprintf(`"name":"pmu/status","id":%q`, uuid.New()))
+	}()
+	for range 15 {
 		time.Sleep(time.Second)
-		return writeStream(5*time.Second, `"name":"other"`)
-	}, "deadline exceeded")
+		require.NoError(t, writeStream(5*time.Second, `"name":"other"`))
+	}
+	require.ErrorContains(t, <-statusResult, "status 503", "the status stream needs the config store")
 }

@@ -63,10 +63,10 @@ var repeatableParameters = []string{"stream", "id", "tag", "quantity", "deletion
 
 // Kinds contains the types of query by their path in the HTTP API.
 var Kinds = map[string]Kind{
-	"raw":           {[]string{oneStream, interval, computation, resampling, "run"}, true, (*Request).writeRaw},
+	"raw":           {[]string{oneStream, interval, computation, resampling, "run count_flagged"}, true, (*Request).writeRaw},
 	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, true, (*Request).writeWindows},
 	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to run"}, true, (*Request).writeJoin},
-	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run"}, false, (*Request).writeRawBatch},
+	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run count_flagged"}, false, (*Request).writeRawBatch},
 	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, false, (*Request).writeWindowsBatch},
 	"earliest":      {[]string{manyStreams, "exclude_status"}, false, (*Request).writeEarliest},
 	"latest":        {[]string{manyStreams, "exclude_status"}, false, (*Request).writeLatest},

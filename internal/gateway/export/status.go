@@ -25,7 +25,7 @@ func (r *Request) parseStatusMask() (uint32, error) {
 	case text == "none", !r.Parameters.Has("exclude_status") && !r.isAnalysis():
 		return 0, nil
 	case text == "bad", !r.Parameters.Has("exclude_status"):
-		return quantity.BadStatusMask, nil
+		return series.BadStatusMask, nil
 	default:
 		mask, ok := textformat.ParseWord(text, 32)
 		if !ok {
@@ -101,7 +101,7 @@ func (r *Request) findDefaultStatuses(ctx context.Context, catalog quantity.Cata
 		return dataset{}, err
 	}
 	data := dataset{streams: streams, interval: interval}
-	data.reader = quantity.Reader{Source: r.Client.WithArithmeticMeans(), StatusMask: cmp.Or(mask, quantity.BadStatusMask)}
+	data.reader = quantity.Reader{Source: r.Client.WithArithmeticMeans(), StatusMask: cmp.Or(mask, series.BadStatusMask)}
 	described, err := r.describeStreams(ctx, catalog, streams)
 	for _, stream := range described {
 		data.quantities = append(data.quantities, quantity.FromStream(stream))
@@ -150,14 +150,7 @@ func (r *Request) findExcludedPoints(ctx context.Context, catalog quantity.Catal
 	if r.keepsFlaggedSamples() {
 		return nil, nil
 	}
-	interval := series.Interval{Start: series.EndOfTime, End: series.MinTime}
-	for _, point := range points {
-		if point != nil {
-			interval = series.Interval{Start: min(interval.Start, point.Time), End: max(interval.End, point.Time+1)}
-		}
-	}
-	interval.Start = min(interval.Start, interval.End)
-	data, err := r.findDefaultStatuses(ctx, catalog, streams, interval)
+	data, err := r.findDefaultStatuses(ctx, catalog, streams, series.CoverPoints(points))
 	if err != nil || !slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasStatusStream) {
 		return nil, err
 	}

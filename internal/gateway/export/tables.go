@@ -63,7 +63,10 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	if err != nil {
 		return streamTables{}, err
 	}
-	if r.IsCommand {
+	if r.Parameters.Has("count_flagged") && r.Parameters.Get("count_flagged") != "true" {
+		return streamTables{}, invalidf("count_flagged=%.32q, expected true", r.Parameters.Get("count_flagged"))
+	}
+	if r.IsCommand || r.Parameters.Has("count_flagged") {
 		if err := r.reportStoredFlags(ctx, data); err != nil {
 			return streamTables{}, err
 		}

@@ -5,7 +5,6 @@ package httpapi
 import (
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -91,12 +90,12 @@ func TestFlaggedSamples(t *testing.T) {
 		assert.Empty(t, s.fetchWarningHeader(t, "windows?stream=live/V&width=1s"))
 	})
 	t.Run("GoClient", func(t *testing.T) { testFlaggedSamplesInGoClient(t, s.client) })
-	t.Run("KnownIssueStoredPointsWithoutAWarning", func(t *testing.T) {
-		var err error
-		if s.fetchWarningHeader(t, "raw?stream=p/frequency") == "" {
-			err = errors.New("raw has flagged samples and no warning")
+	t.Run("StoredPoints", func(t *testing.T) {
+		s.expectRows(t, map[string]string{"raw?stream=p/frequency&exclude_status=bad": "1,60 4,62 5,61", "raw?stream=p/frequency&start=6": "6,0"})
+		for _, query := range []string{"raw?stream=p/frequency", "batch/raw?contains=frequency"} {
+			assert.Contains(t, s.fetchWarningHeader(t, query+"&count_flagged=true"), inclusion)
 		}
-		expectedfailure.RequireFailure(t, err, "no warning")
+		testFlaggedPointsInGoClient(t, s.client)
 	})
 	t.Run("Fleet", func(t *testing.T) { testFlaggedFleet(t, s) })
 	t.Run("FleetWithFewStatusStreams", func(t *testing.T) {
@@ -143,6 +142,31 @@ func testFlaggedSamplesInGoClient(t *testing.T, connection *client.Client) {
 		_, err = connection.Windows(t.Context(), series.IDFromName(name), interval, 1)
 		assert.ErrorContains(t, err, "status_stream")
 	}
+}
+
+func testFlaggedPointsInGoClient(t *testing.T, connection *client.Client) {
+	ids := []series.StreamID{series.IDFromName("p/frequency"), series.IDFromName("q/frequency"), series.IDFromName("unknown")}
+	points, err := connection.WithoutFlaggedSamples().RawMany(t.Context(), ids, series.AllTime)
+	require.NoError(t, err)
+	assert.Equal(t, []series.Points{{Times: []int64{1, 4, 5}, Values: []float64{60, 62, 61}}, {Times: []int64{1, 2}, Values: []float64{50, 52}}, {}}, points)
+
+	var isPresent []bool
+	for rows, err := range connection.WithoutFlaggedSamples().Join(t.Context(), ids, series.AllTime, 0) {
+		require.NoError(t, err)
+		isPresent = append(isPresent, rows.Columns[0].Present...)
+	}
+	assert.Equal(t, []bool{true, false, true, true}, isPresent)
+
+	latest, err := connection.Latest(t.Context(), ids)
+	require.NoError(t, err)
+	isFlagged, err := connection.FindFlaggedPoints(t.Context(), ids, latest)
+	require.NoError(t, err)
+	assert.Equal(t, []bool{true, false, false}, isFlagged)
+
+	statuses, err := connection.FindStatusStreams(t.Context(), ids)
+	require.NoError(t, err)
+	assert.Equal(t, "p/status", statuses[0].Name)
+	assert.Equal(t, []*series.Stream{nil, nil}, statuses[1:])
 }
 
 func TestStatusLookupInUnavailableRanges(t *testing.T) {

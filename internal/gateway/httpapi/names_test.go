@@ -3,13 +3,17 @@
 package httpapi
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,9 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestNames(t *testing.T) {
@@ -231,25 +233,53 @@ func TestOnlyTheStatusStreamHasItsOwnID(t *testing.T) {
 			s.writeWithOwnID(t, "pmu/thermostat")
 			require.False(t, s.client.MayHaveOwnStatusStreams())
 			s.requireStatus(t, "POST /v1/write", `{"streams":[{`+identity+`,"times":[1,2],"values":[0,32768]}]}`, http.StatusOK)
-			require.Eventually(t, s.client.MayHaveOwnStatusStreams, time.Minute, time.Millisecond) // See W25.
 			s.expectRows(t, map[string]string{`raw?quantity="pmu/V"`: "1,100"})
 			require.Contains(t, s.requireStatus(t, "GET /v1/windows?width=10&stream=pmu/V", "", http.StatusOK), `"count":[1]`)
 		})
 	}
 }
 
-// staleSource is a client whose route watches have delivered no update since its cluster was empty.
-type staleSource struct{ *client.Client }
-
-func (staleSource) MayHaveOwnStatusStreams() bool { return false }
-
-func TestKnownIssueOwnStatusStreamWithStaleRoutes(t *testing.T) {
+// TestOwnStatusStreamWithStaleRoutes has a client whose route watches deliver no update after the first.
+func TestOwnStatusStreamWithStaleRoutes(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 1})
-	s.writeWithOwnID(t, "pmu/status")
-	findStatusStream := func(source quantity.Source) error {
-		return quantity.FindStatusStreams(t.Context(), source, []*quantity.Quantity{quantity.FromStream(series.Named("pmu/V"))}, true)
-	}
+	s.writeStream(t, "pmu/V", "", "1,2", "100,0")
+	var dropsRoutes atomic.Bool
+	stale, err := client.Connect(t.Context(), s.cluster.Processes(localcluster.RoleNode)[0].HTTPURL, client.Options{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			return &routeDroppingConn{Conn: connection, dropsRoutes: &dropsRoutes}, err
+		},
+	})
+	require.NoError(t, err)
+	defer stale.Close()
+	dropsRoutes.Store(true)
+	s.requireStatus(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":"pmu/status","id":%q,"times":[1,2],"values":[0,32768]}]}`, uuid.New()), http.StatusOK)
 	require.Eventually(t, s.client.MayHaveOwnStatusStreams, time.Minute, time.Millisecond)
-	require.NoError(t, findStatusStream(s.client))
-	expectedfailure.RequireFailure(t, findStatusStream(staleSource{s.client}), "has no status stream")
+	require.False(t, stale.MayHaveOwnStatusStreams(), "the routes are stale")
+	windows, err := stale.Windows(t.Context(), series.IDFromName("pmu/V"), series.Interval{End: 10}, 10)
+	require.NoError(t, err)
+	require.Equal(t, []series.Window{{Count: 1, Min: 100, Mean: 100, Max: 100}}, windows)
+}
+
+// routeDroppingConn discards what a route watch receives once dropsRoutes is set.
+type routeDroppingConn struct {
+	net.Conn
+	dropsRoutes *atomic.Bool
+	isWatch     atomic.Bool
+}
+
+func (c *routeDroppingConn) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("WatchRoutes")) {
+		c.isWatch.Store(true)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *routeDroppingConn) Read(data []byte) (int, error) {
+	for {
+		count, err := c.Conn.Read(data)
+		if err != nil || !c.isWatch.Load() || !c.dropsRoutes.Load() {
+			return count, err
+		}
+	}
 }

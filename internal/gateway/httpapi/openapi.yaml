@@ -47,6 +47,7 @@ paths:
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/run'
+        - $ref: '#/components/parameters/count_flagged'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -148,6 +149,7 @@ paths:
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/run'
+        - $ref: '#/components/parameters/count_flagged'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -779,7 +781,7 @@ components:
       name: count_flagged
       in: query
       schema: {type: boolean, enum: [true]}
-      description: Adds the column flagged to the windows of stored streams, and the windows that have only flagged samples.
+      description: Adds the column flagged to the windows of stored streams, and the windows that have only flagged samples. For points, it adds a warning that counts the flagged ones.
     mean:
       name: mean
       in: query

@@ -61,12 +61,14 @@ type Features byte
 // The features.
 const (
 	// OwnStatusStreams have IDs of their own, and names by which they are found as the status streams of any others.
-	// A listed cluster adds this feature before it accepts its first such stream.
+	// A listed cluster adds this feature, and then OwnStatusConfirmed, before it accepts its first such stream.
 	OwnStatusStreams Features = 1 << iota
 	// InfluxOrganizations have OrganizationTag, and no organization in their names.
 	InfluxOrganizations
 	// OwnIDs are not derived from the names of their streams, by which queries found them.
 	OwnIDs
+	// OwnStatusConfirmed says that no reader can miss OwnStatusStreams: the owner of each range reports it in its replies, or it was part of the listing.
+	OwnStatusConfirmed
 )
 
 // OrganizationTag records the InfluxDB organization that has created a stream.
@@ -77,7 +79,7 @@ func FindFeatures(stream series.Stream) (features Features) {
 	if stream.ID != series.LiteralID(stream.Name) {
 		features |= OwnIDs
 		if lastPart := stream.Name[strings.LastIndexByte(stream.Name, '/')+1:]; strings.Contains(strings.ToLower(lastPart), "stat") {
-			features |= OwnStatusStreams
+			features |= OwnStatusStreams | OwnStatusConfirmed
 		}
 	}
 	if stream.Tags[OrganizationTag] != "" && !strings.HasPrefix(stream.Name, "org=") {
@@ -151,6 +153,14 @@ func (r Record) MayHave(features Features) bool {
 	return r.GetPhase() < Listed || Features(r[1])&features != 0
 }
 
+// GetFeatures returns the stored features, of which there are none before the phase Listed.
+func (r Record) GetFeatures() Features {
+	if r.GetPhase() < Listed {
+		return 0
+	}
+	return Features(r[1])
+}
+
 // WithFeatures returns r with features added. The phase of r must be Listed or TooMany.
 func (r Record) WithFeatures(features Features) Record {
 	return Record([]byte{r[0], r[1] | byte(features)}) + r[headerBytes:]
@@ -167,11 +177,11 @@ func (r Record) Supersedes(other Record) bool {
 // CheckOwnStatusWrite takes a stream for which IsOwnStatusStream is true, and fails if queries could later miss it.
 // The listing finds each stream of the phase Unfinalized. The error is retryable.
 func (r Record) CheckOwnStatusWrite(stream series.Stream) error {
-	if r.GetPhase() != Listing && r.MayHave(OwnStatusStreams) {
+	if r.GetPhase() != Listing && r.MayHave(OwnStatusConfirmed) {
 		return nil
 	}
 	return series.Errorf(series.CodeUnavailable,
-		"stream %q: the config store has not yet recorded that the cluster has a status stream with an ID of its own", stream.Name)
+		"stream %q: the nodes have not yet all learned that the cluster has a status stream with an ID of its own", stream.Name)
 }
 
 // CheckLiteralWrite takes a stream for which IsFormer is true, and fails if a mutation could create a second stream with its name.

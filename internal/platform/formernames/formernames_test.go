@@ -36,9 +36,10 @@ func TestRecord(t *testing.T) {
 		listed := NewRecord(makeFingerprints("k::", 1), nil, OwnIDs)
 		extended := listed.WithFeatures(OwnStatusStreams)
 		require.Equal(t, NewRecord(makeFingerprints("k::", 1), nil, OwnIDs|OwnStatusStreams), extended)
-		history := []Record{"", InProgress, listed, extended}
+		confirmed := extended.WithFeatures(OwnStatusConfirmed)
+		history := []Record{"", InProgress, listed, extended, confirmed}
 		for index, record := range history {
-			require.Equal(t, record == "" || record == extended, record.CheckOwnStatusWrite(series.Stream{}) == nil, index)
+			require.Equal(t, record == "" || record == confirmed, record.CheckOwnStatusWrite(series.Stream{}) == nil, index)
 			for otherIndex, other := range history {
 				require.Equal(t, index > otherIndex, record.Supersedes(other), "%d, %d", index, otherIndex)
 			}

@@ -88,7 +88,8 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
 	ticketed, audited := access.RequireTickets(), env.Audit.NewHandlerOption(env.Config.Snapshot)
 	limitCalls := transport.NewCallLimiter()
-	reads := literalIDGuard{query.NewService(component, snapshots, trees, api.openSearcher), streamingService{component}, api}
+	queries := query.NewAnalysisService(query.NewService(component, snapshots, trees, api.openSearcher), component.GetFormerNames)
+	reads := literalIDGuard{queries, streamingService{component}, api}
 	serveForwarding(env, component)
 	serveWrites(env, component)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))

@@ -157,6 +157,14 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 // HasStatusStream reports whether the samples of an input of q can be excluded.
 func (q *Quantity) HasStatusStream() bool { return slices.ContainsFunc(q.inputs, (*input).hasStatus) }
 
+// GetStatusStream returns the status stream of a stored stream, or nil.
+func (q *Quantity) GetStatusStream() *series.Stream {
+	if !q.inputs[0].hasStatus() {
+		return nil
+	}
+	return new(q.inputs[0].status)
+}
+
 // DismissParentStatuses follows FindOptionalStatusStreams. In place of the refusal of CountExcluded,
 // it returns a warning for each stream whose name does not show whether the flags of another in interval apply to it.
 func (r Reader) DismissParentStatuses(ctx context.Context, stored []*Quantity, interval series.Interval) (warnings []series.Warning, _ error) {
@@ -207,7 +215,7 @@ func (r Reader) FindExcludedPoints(ctx context.Context, stored []*Quantity, poin
 	results := map[int]bool{}
 	for index, windows := range words {
 		if len(windows) > 0 {
-			results[index] = isExcluded(windows[0].Min, r.StatusMask)
+			results[index] = series.IsFlagged(windows[0].Min, r.StatusMask)
 		}
 	}
 	return results, err

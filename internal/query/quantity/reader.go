@@ -112,7 +112,7 @@ func (r Reader) excludeSamples(table *inputTable, rows series.Rows) {
 		}
 		cells, statuses := rows.Columns[index], rows.Columns[table.indexes[columnKey{id: input.status.ID}]]
 		for row, status := range statuses.Values {
-			if status != 0 && statuses.Present[row] && isExcluded(status, r.StatusMask) || rows.Times[row] >= input.liveEnd {
+			if status != 0 && statuses.Present[row] && series.IsFlagged(status, r.StatusMask) || rows.Times[row] >= input.liveEnd {
 				cells.Values[row] = math.NaN()
 				cells.Present[row] = cells.Present[row] && r.excludesAsNaN
 			}

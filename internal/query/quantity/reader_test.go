@@ -124,7 +124,7 @@ func TestResultsDoNotDependOnTheBatchSize(t *testing.T) {
 	const difference = `angle_difference(deg("fast"), deg("slow"))`
 	describeResults := func(batchRowCount int, resampling *Resampling) (lines []string) {
 		source := generateSource(batchRowCount)
-		reader := Reader{Source: source, StatusMask: BadStatusMask, Resampling: resampling}
+		reader := Reader{Source: source, StatusMask: series.BadStatusMask, Resampling: resampling}
 		for points, err := range reader.ScanPoints(t.Context(), parseQuantity(t, source, "unwrap("+difference+")"), series.AllTime) {
 			require.NoError(t, err)
 			for index, pointTime := range points.Times {
@@ -151,7 +151,7 @@ func TestFilteredExcursionsEqualThoseOfAFullScan(t *testing.T) {
 	stored := parseQuantity(t, source, `"fast"`)
 	for _, threshold := range []series.Threshold{{Value: -170, MaxGap: time.Second}, {Value: 179, MaxGap: time.Second}} {
 		candidates := collectResults(t, Reader{Source: source}.ScanExcursions(t.Context(), stored, series.AllTime, threshold))
-		reader := Reader{Source: source, StatusMask: BadStatusMask}
+		reader := Reader{Source: source, StatusMask: series.BadStatusMask}
 		actual, err := reader.filterExcursions(t.Context(), stored, candidates, threshold)
 		require.NoError(t, err)
 		require.Equal(t, collectResults(t, reader.ScanExcursions(t.Context(), stored, series.AllTime, threshold)), actual)

@@ -137,7 +137,7 @@ func generateCase(random *rand.Rand) referenceCase {
 
 // scanPower returns the power, and requires that another column does not change its values.
 func (c referenceCase) scanPower(t *testing.T, reader Reader, interval series.Interval) (series.Points, *Quantity) {
-	reader.Source, reader.StatusMask = c.source, BadStatusMask
+	reader.Source, reader.StatusMask = c.source, series.BadStatusMask
 	power := parseQuantity(t, c.source, c.power.text)
 	alone := collectColumns(t, reader, interval, power)[0]
 	joined := collectColumns(t, reader, interval, parseQuantity(t, c.source, `"other/X.angle"`), parseQuantity(t, c.source, c.power.text))[1]

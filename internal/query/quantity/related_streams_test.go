@@ -29,7 +29,7 @@ func TestStatusColumnThatContradictsAStatusSignalIsRefused(t *testing.T) {
 		streams:       map[series.StreamID]series.Stream{voltage.ID: voltage, signal.ID: signal, column.ID: column},
 		values:        map[series.StreamID]map[int64]float64{voltage.ID: {1: 0, 2: 0}, signal.ID: {1: 0x8000, 2: 0}, column.ID: {1: 0x8000, 2: 0x8000}},
 	}}
-	q, reader := FromStream(voltage), Reader{Source: source, StatusMask: BadStatusMask}
+	q, reader := FromStream(voltage), Reader{Source: source, StatusMask: series.BadStatusMask}
 	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
 	require.NoError(t, reader.checkParentStatus(t.Context(), q.inputs[0], series.Interval{End: 2}))
 	require.ErrorContains(t, reader.checkParentStatus(t.Context(), q.inputs[0], source.extent), `"VA/Status" flags samples of "VA"`)
@@ -78,7 +78,7 @@ func TestStatusColumnOfAnotherKeyDoesNotExcludeSamples(t *testing.T) {
 		streams:       map[series.StreamID]series.Stream{voltage.ID: voltage, sibling.ID: sibling, column.ID: column},
 		values:        map[series.StreamID]map[int64]float64{voltage.ID: {1: 0}, sibling.ID: {1: 0x8000}, column.ID: {1: 0}},
 	}}
-	q, reader := FromStream(voltage), Reader{Source: source, StatusMask: BadStatusMask}
+	q, reader := FromStream(voltage), Reader{Source: source, StatusMask: series.BadStatusMask}
 	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
 	require.ErrorContains(t, reader.checkParentStatus(t.Context(), q.inputs[0], source.extent), `to "bus/Status" or to "bus/V/Status"`)
 

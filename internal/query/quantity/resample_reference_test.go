@@ -165,7 +165,7 @@ func generateResamplingCase(random *rand.Rand, envelope func(float64) complex128
 // requireReference compares expression, for both forms of the current, with the reference. With a fullTurn, whole turns do not count.
 func (c resamplingCase) requireReference(t *testing.T, expression string, stored series.Points, fullTurn float64, isUnwrapped bool) {
 	expected := resampleByDefinition(stored, c.resampling, fullTurn)
-	reader := Reader{Source: c.source, StatusMask: BadStatusMask, Resampling: &c.resampling}
+	reader := Reader{Source: c.source, StatusMask: series.BadStatusMask, Resampling: &c.resampling}
 	parse := func(form string) *Quantity { return parseQuantity(t, c.source, fmt.Sprintf(expression, form)) }
 	columns := collectColumns(t, reader, series.AllTime, parse("polar"), parse("rectangular"))
 	require.Equal(t, expected.Times, columns[0].Times, expression)
@@ -191,7 +191,7 @@ func (c resamplingCase) requireReference(t *testing.T, expression string, stored
 
 // requireRange checks that each row is within the range of the samples that are within half a period, or next to the row.
 func (c resamplingCase) requireRange(t *testing.T) {
-	reader, magnitude := Reader{Source: c.source, StatusMask: BadStatusMask}, parseQuantity(t, c.source, `magnitude("rectangular")`)
+	reader, magnitude := Reader{Source: c.source, StatusMask: series.BadStatusMask}, parseQuantity(t, c.source, `magnitude("rectangular")`)
 	stored := collectColumns(t, reader, series.AllTime, magnitude)[0]
 	reader.Resampling = &c.resampling
 	rows, reach := collectColumns(t, reader, series.AllTime, magnitude)[0], int64(c.resampling.Rate.getPeriod()/2)+1

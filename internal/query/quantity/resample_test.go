@@ -157,7 +157,7 @@ func TestAFlaggedFrameAddsNoOvershootToAnExcursion(t *testing.T) {
 	}
 	source.addStream("V", nil, values)
 	source.addStream("status", nil, map[int64]float64{roundFrameTime(123, 60, 1): 0x8000, roundFrameTime(200, 60, 1): 0x8000})
-	reader := Reader{Source: source, StatusMask: BadStatusMask, Resampling: &Resampling{Rate: Rate{30, 1e9}}}
+	reader := Reader{Source: source, StatusMask: series.BadStatusMask, Resampling: &Resampling{Rate: Rate{30, 1e9}}}
 	runs := collectResults(t, reader.ScanExcursions(t.Context(), parseQuantity(t, source, `"V"`), series.AllTime, series.Threshold{Value: 0.5}))
 	require.Len(t, runs, 2)
 	require.Equal(t, 1.0, runs[0].Extreme)

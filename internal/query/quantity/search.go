@@ -63,7 +63,7 @@ func NewStreamSearch(ctx context.Context, source Source, ids []series.StreamID, 
 	if err := FindStatusStreams(ctx, source, quantities, false); err != nil {
 		return nil, nil, err
 	}
-	reader := Reader{Source: source, StatusMask: BadStatusMask}
+	reader := Reader{Source: source, StatusMask: series.BadStatusMask}
 	warnings, err := reader.WaitForStatusWords(ctx, quantities, interval)
 	if err != nil {
 		return nil, nil, err

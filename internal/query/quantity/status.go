@@ -2,16 +2,12 @@ package quantity
 
 import (
 	"context"
-	"math"
 	"path"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
 )
-
-// BadStatusMask has the bits of the IEEE C37.118 STAT word for a data error (15 and 14) and an unsynchronized clock (13).
-const BadStatusMask = 0xE000
 
 // listStatusNames returns the possible names of the status stream of stream, in the order of preference.
 func listStatusNames(stream series.Stream) []string {
@@ -105,14 +101,4 @@ func listStatusStreams(quantities ...*Quantity) (streams []series.Stream) {
 		}
 	}
 	return streams
-}
-
-// isStatusWord accepts a signed word too.
-func isStatusWord(value float64) bool {
-	return value == math.Trunc(value) && math.Abs(value) <= math.MaxUint32
-}
-
-// isExcluded reports whether status has a bit of mask, or is not a status word.
-func isExcluded(status float64, mask uint32) bool {
-	return !isStatusWord(status) || uint32(int64(status))&mask != 0
 }

@@ -67,7 +67,7 @@ func (r Reader) checkParentStatus(ctx context.Context, source *input, interval s
 		}
 		for row := range rows.Times {
 			hasFlag := func(statuses series.Cells) bool {
-				return statuses.IsPresent(row) && isExcluded(statuses.Values[row], r.StatusMask)
+				return statuses.IsPresent(row) && series.IsFlagged(statuses.Values[row], r.StatusMask)
 			}
 			if rows.Columns[0].IsPresent(row) && hasFlag(rows.Columns[1]) && !slices.ContainsFunc(rows.Columns[2:], hasFlag) {
 				return invalidf("stream %q flags samples of %q, whose name does not show whether that is its status stream; "+

@@ -81,7 +81,7 @@ func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, i
 func (r Reader) countExcludedInWindows(ctx context.Context, statusID series.StreamID, grid WindowGrid, windows []series.Window) (total uint64, _ error) {
 	for _, window := range windows {
 		countFinite := r.countByScan
-		if isStatusWord(window.Min) && isStatusWord(window.Max) && window.Max-window.Min < maxBandCount*r.getBandWidth() {
+		if series.IsStatusWord(window.Min) && series.IsStatusWord(window.Max) && window.Max-window.Min < maxBandCount*r.getBandWidth() {
 			countFinite = r.countByBands
 		}
 		count, err := countFinite(ctx, statusID, grid.findWindow(window.Start), window)
@@ -107,12 +107,12 @@ func (r Reader) getBandWidth() float64 { return float64(r.StatusMask & -r.Status
 // countByBands lets the owner search its summaries at each boundary between an excluded band and a kept one.
 // It assumes that the words between two integers are integers.
 func (r Reader) countByBands(ctx context.Context, statusID series.StreamID, interval series.Interval, window series.Window) (count uint64, _ error) {
-	width, wasExcluded := r.getBandWidth(), isExcluded(window.Min, r.StatusMask)
+	width, wasExcluded := r.getBandWidth(), series.IsFlagged(window.Min, r.StatusMask)
 	if wasExcluded {
 		count = window.Count
 	}
 	for boundary := (math.Floor(window.Min/width) + 1) * width; boundary <= window.Max; boundary += width {
-		if isExcluded(boundary, r.StatusMask) == wasExcluded {
+		if series.IsFlagged(boundary, r.StatusMask) == wasExcluded {
 			continue
 		}
 		higherCount, err := r.countAbove(ctx, statusID, interval, boundary-1)
@@ -148,7 +148,7 @@ func (r Reader) countByScan(ctx context.Context, statusID series.StreamID, inter
 			return 0, err
 		}
 		for _, status := range points.Values {
-			if summary.IsFinite(status) && isExcluded(status, r.StatusMask) {
+			if summary.IsFinite(status) && series.IsFlagged(status, r.StatusMask) {
 				count++
 			}
 		}

@@ -37,7 +37,7 @@ func TestLiveScanWaitsForStatusWords(t *testing.T) {
 			// The first filler arrives during the query, before any flagged word.
 			source.addStream("V", nil, map[int64]float64{now: 60, now + 1: 0})
 			source.addStream("status", nil, map[int64]float64{now: 0})
-			reader, q := Reader{Source: source, StatusMask: BadStatusMask}, parseQuantity(t, source, `"V"`)
+			reader, q := Reader{Source: source, StatusMask: series.BadStatusMask}, parseQuantity(t, source, `"V"`)
 			warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.AllTime)
 			require.NoError(t, err)
 			require.Equal(t, expectedWait, time.Since(start), "lag=%v", lag)

@@ -112,11 +112,11 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 // It assumes that the words between two integers are integers.
 func (r Reader) mayExclude(window series.Window) bool {
 	width := r.getBandWidth()
-	if window.NonFinite > 0 || !isStatusWord(window.Min) || !isStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
+	if window.NonFinite > 0 || !series.IsStatusWord(window.Min) || !series.IsStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
 		return true
 	}
 	for word := math.Floor(window.Min/width) * width; word <= window.Max; word += width {
-		if isExcluded(word, r.StatusMask) {
+		if series.IsFlagged(word, r.StatusMask) {
 			return true
 		}
 	}

@@ -57,7 +57,7 @@ func filterFrames(t *testing.T, unit string, values, statuses []float64, width t
 	stored := FromStream(series.Stream{ID: series.IDFromName("V"), Tags: map[string]string{"unit": unit}})
 	stored.inputs[0].status = series.Named("status")
 	source := frameSource{columns: map[series.StreamID][]float64{stored.Stream.ID: values, series.IDFromName("status"): statuses}, readCount: new(atomic.Int64)}
-	reader, grid := Reader{Source: source, StatusMask: BadStatusMask}, WindowGrid{series.Interval{Start: -7, End: int64(len(values))}, width}
+	reader, grid := Reader{Source: source, StatusMask: series.BadStatusMask}, WindowGrid{series.Interval{Start: -7, End: int64(len(values))}, width}
 	expected := collectResults(t, reader.ScanWindows(t.Context(), stored, grid, MeanAuto))
 	windows := collectResults(t, Reader{Source: source}.ScanWindows(t.Context(), stored, grid, MeanAuto))
 	source.readCount.Store(0)
@@ -71,7 +71,7 @@ func filterFrames(t *testing.T, unit string, values, statuses []float64, width t
 		}
 	}
 	require.Empty(t, expected)
-	require.Len(t, slices.DeleteFunc(slices.Clone(statuses), func(word float64) bool { return !isExcluded(word, BadStatusMask) }), int(excludedCount))
+	require.Len(t, slices.DeleteFunc(slices.Clone(statuses), func(word float64) bool { return !series.IsFlagged(word, series.BadStatusMask) }), int(excludedCount))
 	return source.readCount.Load()
 }
 
@@ -108,7 +108,7 @@ func TestFilteredWindows(t *testing.T) {
 		stored.inputs[0].status = source.addStream("status", nil, statuses)
 		grid := CoverInterval(series.Interval{End: 2000})
 		windows := collectResults(t, Reader{Source: source}.ScanWindows(t.Context(), stored, grid, MeanAuto))
-		actual, err := Reader{Source: source, StatusMask: BadStatusMask}.FilterWindows(t.Context(), stored, grid, MeanAuto, windows)
+		actual, err := Reader{Source: source, StatusMask: series.BadStatusMask}.FilterWindows(t.Context(), stored, grid, MeanAuto, windows)
 		require.NoError(t, err)
 		require.EqualValues(t, 500, actual[0].Count)
 	})

@@ -18,6 +18,7 @@ import (
 
 const (
 	formerNamesCallTimeout     = time.Minute
+	featureCallTimeout         = 2 * time.Second
 	maxConcurrentFormerListing = 16
 )
 
@@ -33,7 +34,7 @@ func (n *Node) recordFormerNames(inc *incarnation) {
 		if err != nil || state.GetFormerNames() != formernames.InProgress {
 			return
 		}
-		record, err := n.collectFormerNames(inc.ctx, state)
+		record, err := n.collectFormerNames(inc.ctx, state, 0)
 		if err == nil {
 			_, err = n.configStore.Update(inc.ctx, cluster.SetFormerNames(record))
 		}
@@ -53,10 +54,7 @@ func (n *Node) recordFormerNames(inc *incarnation) {
 func (n *Node) recordOwnStatusStreams(inc *incarnation) {
 	for n.scheduler.Select(task.Channels{inc.ownStatusRefused, inc.ctx.Done()}) == 0 {
 		for failureCount := 1; ; failureCount++ {
-			state, err := n.configStore.Update(inc.ctx, cluster.AddNameFeatures(formernames.OwnStatusStreams))
-			if err == nil {
-				err = n.saveCheckpoint(inc.ctx, state) // A restore must keep the feature.
-			}
+			err := n.announceOwnStatusStreams(inc.ctx)
 			if err == nil {
 				slog.Info("a status stream has an ID of its own, so queries of streams without a status stream search all ranges")
 				break
@@ -69,8 +67,29 @@ func (n *Node) recordOwnStatusStreams(inc *incarnation) {
 	}
 }
 
-// collectFormerNames asks the owner of each range in state.
-func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (formernames.Record, error) {
+// announceOwnStatusStreams confirms the feature only after the owner of each range has it, because a reader with stale routes
+// learns it from their replies. A later owner receives its ranges with a later state.
+func (n *Node) announceOwnStatusStreams(ctx context.Context) error {
+	state, err := n.configStore.Update(ctx, cluster.AddNameFeatures(formernames.OwnStatusStreams))
+	if err != nil || state.GetFormerNames().MayHave(formernames.OwnStatusConfirmed) {
+		return err
+	}
+	if err := n.saveCheckpoint(ctx, state); err != nil { // A restore must keep the feature.
+		return err
+	}
+	if _, err := n.collectFormerNames(ctx, state, formernames.OwnStatusStreams); err != nil {
+		return err
+	}
+	_, err = n.configStore.Update(ctx, cluster.AddNameFeatures(formernames.OwnStatusConfirmed))
+	return err
+}
+
+// collectFormerNames asks the owner of each range in state. With awaited features, it only waits until each has seen those.
+func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State, awaited formernames.Features) (formernames.Record, error) {
+	timeout := formerNamesCallTimeout
+	if awaited != 0 {
+		timeout = featureCallTimeout
+	}
 	rangesByOwner := map[cluster.JournalID][]uint32{}
 	for _, r := range state.Ranges {
 		if r.Owner == 0 {
@@ -84,8 +103,9 @@ func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (fo
 	var features formernames.Features
 	err := n.scheduler.ForEach(ctx, len(owners), maxConcurrentFormerListing, func(ctx context.Context, index int) error {
 		for ranges := range slices.Chunk(rangesByOwner[owners[index]], pb.MaxQueryTargets) {
-			callContext, cancel := n.scheduler.WithTimeout(ctx, formerNamesCallTimeout)
-			response, err := n.network.Node(state.Journals[owners[index]].Address).ListFormerNames(callContext, &pb.ListFormerNamesRequest{Ranges: ranges})
+			callContext, cancel := n.scheduler.WithTimeout(ctx, timeout)
+			request := &pb.ListFormerNamesRequest{Ranges: ranges, AwaitedFeatures: uint32(awaited)}
+			response, err := n.network.Node(state.Journals[owners[index]].Address).ListFormerNames(callContext, request)
 			if cancel(); err != nil {
 				return err
 			}
@@ -104,6 +124,10 @@ func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (fo
 func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error) {
 	if count := len(request.Ranges); count == 0 || count > pb.MaxQueryTargets {
 		return nil, series.Errorf(series.CodeInvalid, "request has %d ranges, expected 1 to %d", count, pb.MaxQueryTargets)
+	}
+	if awaited := formernames.Features(request.AwaitedFeatures); awaited != 0 {
+		_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.GetFormerNames().GetFeatures()&awaited == awaited })
+		return new(pb.ListFormerNamesResponse), err
 	}
 	// From this state on, the sequencer accepts no new former name. Those that it has accepted may not be committed yet.
 	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion5) }); err != nil {
@@ -143,3 +167,6 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 	}
 	return response, nil
 }
+
+// GetFormerNames returns the record in the node's view of the config store.
+func (n *Node) GetFormerNames() formernames.Record { return n.configStore.Snapshot().GetFormerNames() }
