@@ -66,6 +66,10 @@ func (c *Cluster) checkRecovery() {
 		return c.describeStalledStream(func(s *stream) bool { return s.answeredAt <= s.acknowledgedAt })
 	})
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
+	if !c.GetState().Permits(cluster.FormatVersion5) { // No garbage is collected until then.
+		c.requireWithin(reclamationTimeout, checkReclamation, c.describeOutdatedCheckpoint)
+		c.finalizeUpgrade()
+	}
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedObject)
 	// A write that failed with MayBeStored can arrive during that wait. No root holds it before its flush.
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
@@ -133,15 +137,19 @@ func (c *Cluster) describeUnreclaimedJournal() string {
 	return ""
 }
 
-// describeUnreclaimedObject expects a checkpoint of the current roots, and that the garbage of every flush is collected.
-func (c *Cluster) describeUnreclaimedObject() string {
+func (c *Cluster) describeOutdatedCheckpoint() string {
 	newest, saved, err := c.readNewestCheckpoint()
 	hasSameRoot := func(a, b *cluster.Range) bool { return bytes.Equal(a.Root, b.Root) }
 	if err != nil || !slices.EqualFunc(saved.Ranges, c.GetState().Ranges, hasSameRoot) {
 		return fmt.Sprintf("the newest checkpoint, %q, lacks the current roots", newest.Name)
 	}
-	if c.isCollectionSuspended {
-		return ""
+	return ""
+}
+
+// describeUnreclaimedObject expects a checkpoint of the current roots, and that the garbage of every flush is collected.
+func (c *Cluster) describeUnreclaimedObject() string {
+	if description := c.describeOutdatedCheckpoint(); description != "" || c.isCollectionSuspended {
+		return description
 	}
 	if hints := c.Bucket.ListObjects(tree.HintPrefix); len(hints) > 0 {
 		return fmt.Sprintf("the object %q remains", hints[0].Name)
