@@ -37,6 +37,8 @@ type link struct {
 	lowestWaiting stamp.Stamp
 	// callBytes is the memory of the layouts, and of a response that waits for the queue.
 	callBytes int
+	// isLastResponseLarge belongs to the task of the link.
+	isLastResponseLarge bool
 }
 
 // startLink requires the mutex.
@@ -210,6 +212,7 @@ func (l *link) acceptResponse(layouts *layoutTable, response *pb.SubscribeRespon
 	if err := admission.Charge(l.ctx, admission.Bulk, cost); err != nil {
 		return err
 	}
+	l.waitBetweenLargeResponses(mutations)
 	if err := l.waitForQueueSpace(layouts.sizeBytes + sizeBytes); err != nil {
 		return err
 	}

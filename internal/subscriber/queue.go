@@ -7,7 +7,6 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/task"
-	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -18,7 +17,7 @@ const (
 	// A decoded layout has about layoutExpansion times its encoded size.
 	layoutExpansion = 2
 	// A batch ends with the mutation at which it reaches its limit. A deletion counts as one point for each stream.
-	// The limit grows with the points taken, so that even a short connection keeps about half of what it has received.
+	// A large mutation ends it too. The limit grows with the points taken, so that even a short connection keeps about half of what it has received.
 	maxBatchPoints = 256 << 10
 )
 
@@ -65,10 +64,9 @@ func (q *queue) add(mutations []queuedMutation, previousCursor Cursor) {
 
 func (q *queue) takeBatch() []queuedMutation {
 	count, totalPoints := 0, 0
-	for ; count < len(q.mutations) && totalPoints < q.batchPoints; count++ {
+	for ; count < len(q.mutations) && totalPoints < q.batchPoints && (count == 0 || !q.mutations[count-1].isLarge()); count++ {
 		next := q.mutations[count]
-		pointCount, _ := batch.Measure(next.Points, len(next.streams))
-		totalPoints += max(int(pointCount), len(next.streams))
+		totalPoints += max(next.countPoints(), len(next.streams))
 		q.sizeBytes -= next.sizeBytes
 		q.bytesByAddress[next.address] -= next.sizeBytes
 	}

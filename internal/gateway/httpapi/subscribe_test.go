@@ -16,7 +16,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/eventclient"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // subscribe returns a subscription and its first cursor.
@@ -125,10 +124,10 @@ func TestSubscribe(t *testing.T) {
 		readUntil(t, resumed, `{"name":"retagged","times":[1],"values":[1]}`)
 	})
 
-	t.Run("KnownIssueCursorWithinLargeWrite", func(t *testing.T) {
-		expectedfailure.RequireIntermittentFailure(t, 10, func(attempt int) error {
-			return checkCursorWithinLargeWrite(t, s, fmt.Sprintf("backfill-%d", attempt))
-		}, "without a new cursor")
+	t.Run("CursorWithinLargeWrite", func(t *testing.T) {
+		for attempt := range 10 {
+			require.NoError(t, checkCursorWithinLargeWrite(t, s, fmt.Sprintf("backfill-%d", attempt)))
+		}
 	})
 
 	t.Run("invalid requests", func(t *testing.T) {

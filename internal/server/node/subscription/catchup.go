@@ -28,8 +28,8 @@ func (s *session) offerChanges(ctx context.Context, scans []*rangeScan) error {
 		scan.streams = listStreamScans(scan.rangeListing)
 	}
 	for len(scans) > 0 {
-		streams := listUnreadStreams(scans, s.Limits.PageStreams)
-		if err := s.readPage(ctx, streams); err != nil {
+		streams, sharePoints := s.planPage(scans)
+		if err := s.readPage(ctx, streams, sharePoints); err != nil {
 			return err
 		}
 		if err := s.saveRoots(ctx, streams); err != nil {
@@ -72,16 +72,22 @@ func listStreamScans(listing *rangeListing) (scans []*streamScan) {
 
 func (s *streamScan) compareID(id series.StreamID) int { return bytes.Compare(s.id[:], id[:]) }
 
-// listUnreadStreams returns those of the first count streams that have no changes to offer yet.
-func listUnreadStreams(scans []*rangeScan, count int) (streams []*streamScan) {
+// planPage returns the next streams that have no changes to offer yet, and the points to read of each but the first.
+// A stream cannot be offered before the earlier ones end, so the share is large enough for streams like those of the last page.
+func (s *session) planPage(scans []*rangeScan) (streams []*streamScan, sharePoints int) {
 	for _, scan := range scans {
-		streams = append(streams, scan.streams[:min(len(scan.streams), count-len(streams))]...)
+		streams = append(streams, scan.streams[:min(len(scan.streams), s.Limits.PageStreams-len(streams))]...)
 	}
-	return slices.DeleteFunc(streams, func(stream *streamScan) bool { return stream.isRead() || len(stream.changes) > 0 })
+	freePoints := s.Limits.PagePoints
+	for _, stream := range streams {
+		freePoints -= stream.heldPoints
+	}
+	streams = slices.DeleteFunc(streams, func(stream *streamScan) bool { return stream.isRead() || len(stream.changes) > 0 })
+	sharePoints = max(s.expectedPoints+s.expectedPoints/4, s.Limits.PagePoints/s.Limits.PageStreams, 1)
+	return streams[:min(len(streams), 1+max(freePoints, 0)/sharePoints)], sharePoints
 }
 
-// readPage gives the first stream most of the points, because the others cannot be offered before it ends.
-func (s *session) readPage(ctx context.Context, streams []*streamScan) error {
+func (s *session) readPage(ctx context.Context, streams []*streamScan, sharePoints int) error {
 	if len(streams) == 0 {
 		return nil
 	}
@@ -89,13 +95,17 @@ func (s *session) readPage(ctx context.Context, streams []*streamScan) error {
 	for index, stream := range streams {
 		ids[index] = stream.id
 	}
-	return readSnapshot(ctx, s.Server, s.Log.catchUpSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) error {
-		maxPoints := s.Limits.PagePoints
-		if index > 0 {
-			maxPoints = max(maxPoints/s.Limits.PageStreams, 1)
+	err := readSnapshot(ctx, s.Server, s.Log.catchUpSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) error {
+		if index == 0 {
+			return s.advanceScan(ctx, streams[index], state, s.Limits.PagePoints)
 		}
-		return s.advanceScan(ctx, streams[index], state, maxPoints)
+		return s.advanceScan(ctx, streams[index], state, sharePoints)
 	})
+	s.expectedPoints = 0
+	for _, stream := range streams {
+		s.expectedPoints = max(s.expectedPoints, stream.pointCount)
+	}
+	return err
 }
 
 // saveRoots follows readPage. A catch-up after a restore then covers every change that the page has.
@@ -117,7 +127,7 @@ func (r *rangeScan) moveChanges(page *offer) (isComplete bool) {
 		first := r.streams[0]
 		r.hasOffered = r.hasOffered || len(first.changes) > 0
 		page.changes = append(page.changes, first.changes...)
-		first.changes = nil
+		first.changes, first.heldPoints = nil, 0
 		if !first.isRead() {
 			return false
 		}

@@ -139,9 +139,21 @@ func TestCatchUpOfAStreamWithoutAFlushedDeletionSavesNoRoot(t *testing.T) {
 func TestNewOwnerSkipsTheRecordsThatAConnectedSubscriberHasReceived(t *testing.T) {
 	runWithRange(t, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{})
-		r.write(testStream, 0, 10, 1)
+		r.write(testStream, 0, int64(r.limits.PagePoints), 1) // It is forwarded as one change.
 		time.AfterFunc(500*time.Millisecond, r.takeOver)
 		require.False(t, m.receiveUntil(acceptChangeNumber(2)))
+	})
+}
+
+func TestShortConnectionsFinishALargeWrite(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		const pointCount = 100
+		m := r.newMirror(series.StreamFilter{})
+		r.write(testStream, 0, pointCount, 1)
+		for range partCount {
+			m.receiveUntil(acceptChangeNumber(2))
+		}
+		require.Equal(t, content{"a": makeValues(0, pointCount, 1)}, m.content)
 	})
 }
 

@@ -8,8 +8,8 @@ type Limits struct {
 	ResponseBytes int
 	// Up to BatchRanges catch up from the same stamp. They are few, so that the Log still has what they missed meanwhile.
 	BatchRanges int
-	// A catch-up reads PageStreams at a time: up to PagePoints of the first, and as many of all others
-	// together. It reads at most PageIntervals of each. PagePoints is at most batch.MaxPoints.
+	// A catch-up reads up to PageStreams at a time: up to PagePoints of the first, and as many of all others together.
+	// It reads at most PageIntervals of each. A larger write is forwarded in parts. PagePoints is at most batch.MaxPoints.
 	PageStreams, PagePoints, PageIntervals int
 }
 

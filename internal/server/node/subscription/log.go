@@ -200,7 +200,7 @@ func (l *Log) Append(mutations []writebuffer.Mutation) {
 	}
 	l.advanceClock()
 	for _, mutation := range mutations {
-		l.clock.Time++
+		l.clock.Time += partCount
 		entry := logEntry{mutation, l.clock}
 		l.entries = append(l.entries, entry)
 		l.tagUpdates.addEntry(entry)

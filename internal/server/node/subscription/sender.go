@@ -164,17 +164,23 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 		page.end = s.groups[1].position
 	}
 	for _, entry := range page.entries {
-		if page.end.Before(entry.stamp) {
+		if entry.countParts(page.end) == entry.countParts(group.position) {
 			break
 		}
 		// An entry without points can change the selection.
 		if s.builder.isFull() || (!entry.Kind.HasPoints() || s.runs.isFull(s.Limits.PagePoints)) && s.runs.requestRead() {
 			return nil, nil
 		}
-		if err := s.forwardEntry(ctx, group, entry); err != nil {
+		parts, hasFrames, err := s.takeParts(group, entry, page.end)
+		if err == nil && hasFrames {
+			err = s.forwardEntry(ctx, group, parts)
+		}
+		if err != nil {
 			return nil, err
 		}
-		group.position = entry.stamp
+		if group.position = parts.stamp; parts.stamp != entry.stamp {
+			return nil, nil // A response has one cursor, so it ends here.
+		}
 	}
 	group.position = page.end
 	if reachesNextGroup {

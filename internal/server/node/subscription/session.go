@@ -43,6 +43,8 @@ type session struct {
 	isOffered, isTaken task.Signal
 	// offeredPageCount belongs to the joining task. It counts the pages of its present batch.
 	offeredPageCount int
+	// expectedPoints also belongs to that task. It is the size of the largest stream that its last page has read.
+	expectedPoints int
 }
 
 // offer is what the joining task passes to the sender: changes to send, and the progress that they complete.

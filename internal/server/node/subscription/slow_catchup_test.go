@@ -12,7 +12,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // slowSource needs 50 ms for each read of streams, as a busy node does during a replay.
@@ -23,7 +22,7 @@ func (s slowSource) SnapshotStreams(ctx context.Context, ids []series.StreamID) 
 	return s.testRange.SnapshotStreams(ctx, ids)
 }
 
-func TestCatchUpOfTenSecondsOfANodeEndsWithin30Seconds(t *testing.T) {
+func TestCatchUpFillsItsPages(t *testing.T) {
 	const streamCount, pointCount = 640, 10 * 120
 	runWithRange(t, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{})
@@ -50,10 +49,7 @@ func TestCatchUpOfTenSecondsOfANodeEndsWithin30Seconds(t *testing.T) {
 			return nil
 		})
 		require.NotZero(t, lastWriteAt)
-		var err error
-		if duration := lastWriteAt.Sub(start); duration > 30*time.Second {
-			err = fmt.Errorf("the catch-up took %v", duration)
-		}
-		expectedfailure.RequireFailure(t, err, "the catch-up took")
+		require.Less(t, lastWriteAt.Sub(start), 5*time.Second)
+		t.Logf("the catch-up took %v", lastWriteAt.Sub(start))
 	})
 }

@@ -21,6 +21,8 @@ type streamScan struct {
 	// changes are read and not yet offered. They precede remaining, which is empty at the end.
 	changes   []streamChange
 	remaining series.Interval
+	// pointCount is the number of points so far, and heldPoints that in changes.
+	pointCount, heldPoints int
 	// needsSavedRoot is set if changes are right only as long as no restore returns to an earlier root.
 	needsSavedRoot bool
 }
@@ -49,7 +51,7 @@ func (s *session) advanceScan(ctx context.Context, scan *streamScan, state tree.
 	if len(points.Times) > 0 {
 		scan.changes = append(scan.changes, newWrite(scan.stream, points))
 	}
-	scan.remaining.Start = end
+	scan.remaining.Start, scan.pointCount, scan.heldPoints = end, scan.pointCount+len(points.Times), len(points.Times)
 	scan.needsSavedRoot = changes.DependsOnFlushes()
 	return nil
 }
