@@ -40,7 +40,7 @@ func (r *run) completeReport() {
 	report.FailedWrites, report.FailedQueries = results.FailedWrites, results.FailedQueries
 
 	pointCount := results.LivePoints + results.BackgroundPoints
-	report.AcknowledgedPoints = pointCount + results.SetupPoints
+	report.AcknowledgedPoints = pointCount + results.SetupPoints + r.historyPointCount
 	report.PointsPerSecond = math.Round(float64(pointCount) / r.end.Sub(r.start).Seconds())
 	if r.local != nil {
 		report.PointsPerCPUSecond = new(math.Round(float64(pointCount) / max(report.sumServerCPUSeconds(), 0.01)))

@@ -84,11 +84,12 @@ type Report struct {
 	// ScheduleReport is nil without episodes.
 	*ScheduleReport
 
-	Steps     []StepReport     `json:"steps"`
-	Faults    []FaultReport    `json:"faults"`
-	Takeovers []TakeoverReport `json:"takeovers"`
-	Resources []ResourceSample `json:"resources,omitempty"`
-	Timeline  []TimelineBucket `json:"timeline"`
+	FleetReads []FleetReadReport `json:"fleet_reads,omitempty"`
+	Steps      []StepReport      `json:"steps"`
+	Faults     []FaultReport     `json:"faults"`
+	Takeovers  []TakeoverReport  `json:"takeovers"`
+	Resources  []ResourceSample  `json:"resources,omitempty"`
+	Timeline   []TimelineBucket  `json:"timeline"`
 }
 
 // PhaseReport describes a phase: the goodput in it, and the latency of the calls that were due in it.

@@ -24,6 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/test/bench/devices"
 	"github.com/phasordb/phasordb/test/bench/fault"
+	"github.com/phasordb/phasordb/test/bench/fleetreads"
 	"github.com/phasordb/phasordb/test/bench/host"
 	"github.com/phasordb/phasordb/test/bench/load"
 	"github.com/phasordb/phasordb/test/bench/monitor"
@@ -74,11 +75,13 @@ type Options struct {
 // run is the state of one call of Run.
 type run struct {
 	environment
-	workload workload.Workload
-	options  Options
-	load     *load.Load
-	prober   *probe.Prober
-	fleet    *devices.Fleet // It is nil without devices.
+	workload          workload.Workload
+	options           Options
+	load              *load.Load
+	prober            *probe.Prober
+	fleet             *devices.Fleet // It is nil without devices.
+	fleetReads        []*fleetreads.Query
+	historyPointCount int64
 	// victims maps the name of a victim to the names of its nodes.
 	victims   map[string][]string
 	nodeCount int
@@ -104,6 +107,9 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	prefix := "bench"
 	if r.local == nil {
 		prefix = fmt.Sprintf("bench-%d-%d", time.Now().UnixMilli(), options.Shard.Index)
+	}
+	if err := r.runReadsAlone(ctx, prefix); err != nil {
+		return nil, err
 	}
 	r.load = load.New(w, r.client, load.Options{
 		URL: r.url, GetClientOptions: r.getClientOptions, Prefix: prefix, Seed: options.Seed, Shard: options.Shard,
@@ -214,7 +220,8 @@ func (r *run) measure(ctx context.Context) {
 	stop := make(chan struct{})
 	var loading sync.WaitGroup
 	loading.Go(func() { r.load.Run(ctx, r.start, r.report.CapacityPointsPerSecond, stop) })
-	var deviceError error
+	var deviceError, readError error
+	loading.Go(func() { readError = r.runReadsBesideLoad(ctx, stop) })
 	loading.Go(func() { deviceError = r.runDevices(ctx, stop) })
 	if r.options.Schedule != nil {
 		r.runEpisodes(ctx)
@@ -226,6 +233,7 @@ func (r *run) measure(ctx context.Context) {
 	loading.Wait()
 	r.end = time.Now()
 	r.recordError(deviceError)
+	r.recordError(readError)
 	r.prober.Stop()
 	r.report.MaxServerQueueMs = r.getMaxQueueMs(ctx)
 

@@ -55,6 +55,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if r.MaxExtractMs > 0 {
 		printLine("", "max_extract_ms=%.0f", r.MaxExtractMs)
 	}
+	for _, read := range r.FleetReads {
+		read.writeSummary(output)
+	}
 	if r.DeliveryReport != nil {
 		printLine("delivery", "max_delivery_stall_ms=%.1f delivery_p50_ms=%.2f delivery_p99_ms=%.2f delivery_from_send_p99_ms=%.2f",
 			r.MaxDeliveryStallMs, r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryFromSendP99Ms)

@@ -4,6 +4,7 @@ package s3proxy
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -32,6 +33,8 @@ type handler struct {
 	next         http.Handler
 	isDown       atomic.Bool
 	requestCount atomic.Int64
+	// rangeReadCount and rangeReadBytes describe the requests for a part of an object.
+	rangeReadCount, rangeReadBytes atomic.Int64
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -50,6 +53,11 @@ func (h *handler) drawOutcome() (delay time.Duration, isRefused bool) {
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	h.requestCount.Add(1)
+	var first, last int64
+	if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil {
+		h.rangeReadCount.Add(1)
+		h.rangeReadBytes.Add(last - first + 1)
+	}
 	delay, isRefused := h.drawOutcome()
 	task.System.Sleep(request.Context(), delay)
 	if !isRefused && !h.isDown.Load() {
@@ -75,6 +83,9 @@ func StartProxy(endpoint *url.URL, profile workload.S3Profile, seed uint64) *Pro
 	forwarder.Transport = &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
 	forwarder.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug) // Nodes cancel hedged requests.
 	profiled := &handler{profile: profile, next: forwarder, random: rand.New(rand.NewPCG(seed, 0))}
+	if profile.ReadsFromMemory {
+		profiled.next = &memoryCopy{next: forwarder}
+	}
 	return &Proxy{Server: httptest.NewServer(profiled), handler: profiled}
 }
 
@@ -107,6 +118,11 @@ func (s *Store) URL() string { return seaweedfs.FormatURL(s.proxy.Listener.Addr(
 
 // Endpoint returns the URL of the proxy.
 func (s *Store) Endpoint() string { return s.proxy.URL }
+
+// CountRangeReads returns the number and the size of the reads so far, with retries and hedged requests.
+func (s *Store) CountRangeReads() (count, sizeBytes int64) {
+	return s.proxy.handler.rangeReadCount.Load(), s.proxy.handler.rangeReadBytes.Load()
+}
 
 // SetAvailable starts or ends an outage, in which every request is refused.
 func (s *Store) SetAvailable(isAvailable bool) error {

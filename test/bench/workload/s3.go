@@ -15,6 +15,8 @@ type S3Profile struct {
 	OutlierDelay    Duration `json:"outlier_delay"`
 	// SlowDownFraction of the requests are answered with 503 SlowDown.
 	SlowDownFraction float64 `json:"slow_down_fraction"`
+	// ReadsFromMemory makes the proxy keep the large objects, and answer their reads itself.
+	ReadsFromMemory bool `json:"reads_from_memory"`
 }
 
 // S3Profiles holds the built-in profiles by name.

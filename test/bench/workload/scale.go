@@ -63,6 +63,7 @@ func (w Workload) Scale(factor float64) Workload {
 		w.Devices = new(*w.Devices)
 		w.Devices.Count, w.Devices.SteppingCount = scale(w.Devices.Count, 2), scale(w.Devices.SteppingCount, 1)
 	}
+	w.Reads = w.Reads.scaleStreams(scale)
 	w.Exports.Concurrency = scale(w.Exports.Concurrency, 1)
 	w.Extracts.Streams = scale(w.Extracts.Streams, 1)
 	w.Capacity *= factor

@@ -107,7 +107,7 @@ func (w *Workload) validate() error {
 		}
 	}
 	return errors.Join(w.Queries.validate(), w.validatePhases(), w.validateBackground(), w.validateEpisodes(),
-		w.Cluster.Sites.validate(), w.Cluster.S3.validate(), w.Devices.validate())
+		w.Cluster.Sites.validate(), w.Cluster.S3.validate(), w.Devices.validate(), w.Reads.validate())
 }
 
 func (w *Workload) validatePhases() error {

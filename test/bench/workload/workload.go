@@ -24,6 +24,7 @@ type Workload struct {
 	// Devices, if not nil, send through collector processes beside the groups.
 	Devices *Devices `json:"devices"`
 	Queries Queries  `json:"queries"`
+	Reads   *Reads   `json:"reads"`
 	Victims []Victim `json:"victims"`
 	// Faults run in order.
 	Faults []Fault `json:"faults"`

@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/bench/fleetreads"
+	"github.com/phasordb/phasordb/test/bench/monitor"
+	"github.com/phasordb/phasordb/test/bench/s3proxy"
+)
+
+// restartSettleTime lets the flushes that follow a restart finish.
+const restartSettleTime = 1500 * time.Millisecond
+
+// FleetReadReport describes one execution of a query of workload.Reads.
+type FleetReadReport struct {
+	Name string `json:"name"`
+	// State is "cold", "repeated" or "loaded". The counters of the last include the load.
+	State          string  `json:"state"`
+	StreamCount    int     `json:"stream_count"`
+	DurationMs     float64 `json:"duration_ms"`
+	NodeCPUSeconds float64 `json:"node_cpu_seconds"`
+	GetCount       int64   `json:"get_count"`
+	ReadBytes      int64   `json:"read_bytes"`
+}
+
+func (r FleetReadReport) writeSummary(output io.Writer) {
+	writeSummaryLine(output, "fleet read", "%s (%d streams, %s): duration_ms=%.0f node_cpu_seconds=%.2f get_count=%d, %s read",
+		r.Name, r.StreamCount, r.State, r.DurationMs, r.NodeCPUSeconds, r.GetCount, formatBytes(r.ReadBytes))
+}
+
+// runReadsAlone writes the histories, and runs each query cold and repeated. An existing cluster is not restarted.
+func (r *run) runReadsAlone(ctx context.Context, prefix string) error {
+	reads := r.workload.Reads
+	if reads == nil {
+		return nil
+	}
+	histories := map[string]*fleetreads.History{}
+	for _, description := range reads.Histories {
+		history := fleetreads.NewHistory(description, prefix, r.options.Seed)
+		meter := monitor.NewUsageMeter(r.local)
+		if err := history.Write(ctx, r.client, r.flushOwners); err != nil {
+			return err
+		}
+		slog.Info("wrote a history", "name", history.Name, "points", history.CountPoints(), "node_cpu_seconds", meter.Sample()[localcluster.RoleNode].CPUSeconds)
+		histories[description.Name], r.historyPointCount = history, r.historyPointCount+history.CountPoints()
+	}
+	for _, description := range reads.Queries {
+		r.fleetReads = append(r.fleetReads, histories[description.History].NewQuery(description))
+	}
+	for range max(reads.Rounds, 1) {
+		for _, query := range r.fleetReads {
+			if r.local != nil {
+				if err := r.restartNodes(ctx); err != nil {
+					return err
+				}
+				r.recordError(r.measureRead(ctx, query, "cold"))
+			}
+			r.recordError(r.measureRead(ctx, query, "repeated"))
+		}
+	}
+	return nil
+}
+
+// restartNodes empties the caches. It also restarts the monitor, which would report takeovers.
+func (r *run) restartNodes(ctx context.Context) (err error) {
+	r.monitor.Close()
+	nodes := r.local.Processes(localcluster.RoleNode)
+	for _, action := range []func(string) error{r.local.Kill, r.local.Restart} {
+		for _, node := range nodes {
+			err = errors.Join(err, action(node.Name))
+		}
+	}
+	readyContext, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	err = errors.Join(err, r.local.WaitUntilReady(readyContext))
+	task.System.Sleep(ctx, restartSettleTime)
+	var monitorError error
+	r.monitor, monitorError = monitor.Start(ctx, r.dialer, r.local.EtcdEndpoints(), r.local)
+	return errors.Join(err, monitorError)
+}
+
+// runReadsBesideLoad repeats the queries until stop is closed.
+func (r *run) runReadsBesideLoad(ctx context.Context, stop <-chan struct{}) (err error) {
+	for index := 0; len(r.fleetReads) > 0 && err == nil && !task.TryReceive(stop); index++ {
+		err = r.measureRead(ctx, r.fleetReads[index%len(r.fleetReads)], "loaded")
+		task.System.Sleep(ctx, time.Second)
+	}
+	return err
+}
+
+func (r *run) measureRead(ctx context.Context, query *fleetreads.Query, state string) error {
+	countReads := func() (count, sizeBytes int64) { return 0, 0 }
+	if store, isProxied := r.objectStore.(*s3proxy.Store); isProxied {
+		countReads = store.CountRangeReads
+	}
+	runtime.GC() // The previous answer may take a gigabyte.
+	countBefore, bytesBefore := countReads()
+	meter, startedAt := monitor.NewUsageMeter(r.local), time.Now()
+	check, err := query.Run(ctx, r.client)
+	if err != nil {
+		return fmt.Errorf("read %q: %w", query.Name, err)
+	}
+	report := FleetReadReport{Name: query.Name, State: state, StreamCount: query.CountStreams(), DurationMs: toMilliseconds(time.Since(startedAt))}
+	report.NodeCPUSeconds = meter.Sample()[localcluster.RoleNode].CPUSeconds
+	count, sizeBytes := countReads()
+	report.GetCount, report.ReadBytes = count-countBefore, sizeBytes-bytesBefore
+	r.report.FleetReads = append(r.report.FleetReads, report)
+	return check()
+}
