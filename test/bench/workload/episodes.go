@@ -39,20 +39,21 @@ func (w *Workload) validateEpisodes() error {
 }
 
 // GetTopology returns the servers of c at their locations, the hosts of the clients, and the object store.
+// With several sites, each is one rack of the topology, so that an episode can affect all of it.
 func (c Cluster) GetTopology() faultplan.Topology {
 	var topology faultplan.Topology
-	locations := c.AssignLocations()
+	locations, memberCount := c.AssignLocations(), c.Sites.GetLayout().GetDefaultMemberCount()
 	addProcess := func(role faultplan.Role, name string) {
-		process := faultplan.Process{Name: name, Role: role, Host: locations.GetHost(name), Rack: locations[name].Rack}
+		process := faultplan.Process{Name: name, Role: role, Host: locations.GetHost(name), Rack: cmp.Or(locations[name].Site, locations[name].Rack)}
 		topology.Processes = append(topology.Processes, process)
 	}
 	for index := range c.Nodes {
 		addProcess(faultplan.RoleNode, localcluster.NodeName(index))
 	}
-	for member := range cmp.Or(c.JournalGroupSize, localcluster.DefaultJournalGroupSize) {
+	for member := range cmp.Or(c.JournalGroupSize, memberCount) {
 		addProcess(faultplan.RoleReplica, localcluster.JournalName(0, member))
 	}
-	for index := range localcluster.CoordinatorCount {
+	for index := range memberCount {
 		addProcess(faultplan.RoleCoordinator, localcluster.CoordinatorName(index))
 	}
 	for index := range ClientHostCount {
