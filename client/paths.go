@@ -6,9 +6,16 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/route"
+	"github.com/phasordb/phasordb/series"
 )
+
+// minQueryBytes is the size of the headers of a query.
+const minQueryBytes = 512
 
 func (c *Client) sendProbe(ctx context.Context, probe *route.Probe) (isAnswered bool) {
 	if !c.probeLimiter.waitForStart(ctx) {
@@ -23,6 +30,20 @@ func (c *Client) sendProbe(ctx context.Context, probe *route.Probe) (isAnswered 
 	return dialer.ProbePath(ctx, probe.Owner) == nil
 }
 
+// newAdminService returns a service on the selected path to address. Its calls can take hours, so failed keepalives end them instead of a timeout.
+func newAdminService[Service any](c *Client, address string, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service) Service {
+	dialer := c.dialer.ForwardThrough(c.queryPaths.getPath(address).endpoint.forwarder)
+	return transport.NewMultiplexedClient(dialer, address, newService)
+}
+
+// reportAdminFailure follows a failed call of a result of newAdminService.
+func (c *Client) reportAdminFailure(address string, failure error) {
+	c.routes.suspect()
+	if series.HasCode(failure, series.CodeUnavailable) {
+		c.queryPaths.reportLate(address)
+	}
+}
+
 // queryEndpoint has the addresses of an owner, and of its forwarder or route.Direct.
 type queryEndpoint struct{ owner, forwarder string }
 
@@ -33,7 +54,7 @@ type queryPath struct {
 	superseded  <-chan struct{} // It is closed when the path to any owner changes.
 }
 
-// queryPaths drives the selector that the queries of a Client share. The queue of each Writer has its own.
+// queryPaths drives the selector that the queries and administrative calls of a Client share. The queue of each Writer has its own.
 type queryPaths struct {
 	client *Client
 
@@ -73,6 +94,7 @@ func (p *queryPaths) recordLatency(latency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.selector.RecordLatency(latency)
+	p.selector.RecordAcknowledgedBytes(time.Now(), minQueryBytes)
 }
 
 func (p *queryPaths) reportLate(owner string) {

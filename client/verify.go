@@ -146,13 +146,14 @@ func (c *Client) verifyRanges(ctx context.Context, options VerifyOptions, result
 func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest, damageDigest uint64, reportSalvage func(Salvage)) error {
 	var failure error
 	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || task.System.Sleep(ctx, verifyRetryDelay)); attempt++ {
-		owner := transport.NewClient(c.dialer, c.routes.getTable().addressOf(request.Range), pbconnect.NewStorageServiceClient)
+		address := c.routes.getTable().addressOf(request.Range)
+		owner := newAdminService(c, address, pbconnect.NewStorageServiceClient)
 		var dropped *pb.DropDamageResponse
 		if dropped, failure = callDropDamage(ctx, owner, request.Range, damageDigest); failure != nil {
 			if refusal := transport.FromRPCError(failure); series.HasCode(refusal, series.CodeDataLoss) || series.HasCode(refusal, series.CodeInvalid) {
 				break
 			}
-			c.routes.suspect()
+			c.reportAdminFailure(address, transport.FromRPCError(failure))
 			continue
 		}
 		reportSalvage(Salvage{Range: request.Range, Prefix: dropped.SalvagePrefix, PointCount: dropped.SalvagedPointCount})
@@ -202,8 +203,8 @@ func callAnyNode[Request, Response any](ctx context.Context, c *Client, firstNod
 	return callServiceOnAnyNode(ctx, c, firstNode, pbconnect.NewStorageServiceClient, method, request)
 }
 
-// callServiceOnAnyNode tries the nodes in turn, from the one that firstNode selects. It
-// abandons a call to a node that has lost all its ranges, which may be paused.
+// callServiceOnAnyNode tries the nodes in turn, from the one that firstNode selects. It abandons
+// a call whose connection fails its keepalives, or whose node has lost all its ranges.
 func callServiceOnAnyNode[Service, Request, Response any](ctx context.Context, c *Client, firstNode int,
 	newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
 	method func(Service, context.Context, Request) (Response, error), request Request,
@@ -227,12 +228,12 @@ func callServiceOnAnyNode[Service, Request, Response any](ctx context.Context, c
 				cancel()
 			}
 		})
-		response, err = method(transport.NewClient(c.dialer, owner.Address, newService), callContext, request)
+		response, err = method(newAdminService(c, owner.Address, newService), callContext, request)
 		if cancel(); err == nil {
 			return response, nil
 		}
-		c.routes.suspect()
 		err = transport.FromRPCError(err)
+		c.reportAdminFailure(owner.Address, err)
 	}
 	return response, err
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -39,8 +38,5 @@ func (p *aggregatorProtocol) sendMessage(conn *transport.Conn) {
 }
 
 func (p *aggregatorProtocol) reportFailure(failure *series.Error) {
-	if errors.Is(failure, transport.ErrUnknownPath) {
-		failure = series.Errorf(series.CodeInvalid, "node %s cannot aggregate: %w", p.aggregator.Address, failure)
-	}
 	p.writer.queue.HandleAggregatorFailure(time.Now(), p.aggregator, failure)
 }

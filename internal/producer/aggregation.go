@@ -1,11 +1,9 @@
 package producer
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// This file decides which links use an aggregator. See journal/decisions/aggregation.md.
+// This file decides whether a Queue uses aggregators, and which links bypass them. Its route.Selector handles their faults.
+// See journal/decisions/aggregation.md.
 const (
 	// Aggregation starts when a node advertises startAggregationInterval, if the Queue has minAggregatedLinks.
 	// It ends when all have advertised less than half of that for stopAggregationDelay.
@@ -17,8 +15,6 @@ const (
 	minTrialOwners = 8
 	// At 120 Hz, more than maxTrialColumns make a producer large. It would later open all of its connections under load.
 	maxTrialColumns = 2048
-	// A pause of this process counts as at most maxTickDelay.
-	maxTickDelay = time.Second
 
 	// A channel sends while less than maxChannelPoints are in flight, and carries no larger part. A
 	// point takes at most maxPointBytes with its timestamp, which keeps it within multiplex.MaxChannelBytes.
@@ -39,26 +35,19 @@ const (
 // aggregation is the state of a Queue's use of aggregators.
 type aggregation struct {
 	isEnabled, isTrial bool
+	// isActive is set once the links use the aggregators: in a trial, or after one has been connected.
+	isActive bool
 	// neededAt is the last time at which the advertised interval justified aggregation.
 	neededAt time.Time
 	// largeUntil is the time at which the submitted points would end at one in each largeProducerPointInterval.
 	largeUntil time.Time
 	// measuredRoundCount is the number of rounds since aggregation last ended or was unnecessary.
 	measuredRoundCount int
-	// selected has the primary and the standby. open also has those that links have yet to leave.
+	// selected has the primary and the standby. open also has those that serve until the primary is connected.
 	selected, open []*Aggregator
 	exclusions     []exclusion
-	// Until refusedUntil, no further aggregator is dialed, because one has refused permanently.
+	// Aggregation does not start before refusedUntil, because an aggregator has refused permanently.
 	refusedUntil time.Time
-	// failureCount is the number of failures since there was last no exclusion.
-	failureCount int
-	// pingLatency is the recent time of the pings that found a path intact, or by which ticks
-	// were late. It makes moves rarer on a busy cluster, and in a process that lacks CPU time.
-	pingLatency time.Duration
-	checkedAt   time.Time
-	// raceCount is the number of races since there was last no late link.
-	raceCount                int
-	nextRaceAt, nextReturnAt time.Time
 }
 
 // startTrial precedes the submission of the first write.
@@ -71,12 +60,12 @@ func (q *Queue) startTrial(now time.Time, write *Write) {
 		}
 	}
 	if len(owners) >= minTrialOwners && columnCount <= maxTrialColumns {
-		q.aggregation.isTrial = true
+		q.aggregation.isTrial, q.aggregation.isActive = true, true
 		q.startAggregation(now)
 	}
 }
 
-// endTrial follows each response or failure. A failure can mean that the servers predate aggregation.
+// endTrial follows each response or failure.
 func (q *Queue) endTrial(now time.Time) {
 	wasTrial := q.aggregation.isTrial
 	q.aggregation.isTrial = false
@@ -91,18 +80,17 @@ func (q *Queue) isIntervalAtLeast(interval time.Duration) bool {
 
 func (q *Queue) startAggregation(now time.Time) {
 	state := &q.aggregation
-	state.isEnabled, state.neededAt, state.checkedAt = true, now, now
-	q.paths.IsCrowded = true
+	state.isEnabled, state.neededAt = true, now
+	for _, l := range q.links {
+		q.setBulk(now, l, !l.canAggregate(now))
+	}
 	q.selectAggregators(now)
 }
 
 func (q *Queue) stopAggregation(now time.Time) {
-	q.aggregation.isEnabled, q.aggregation.selected = false, nil
-	q.aggregation.measuredRoundCount = 0
-	q.paths.IsCrowded = false
-	for _, a := range slices.Clone(q.aggregation.open) {
-		q.closeAggregator(now, a)
-	}
+	state := &q.aggregation
+	state.isEnabled, state.isActive, state.isTrial, state.selected, state.measuredRoundCount = false, false, false, nil, 0
+	q.applyAggregators(now)
 }
 
 // checkAggregation runs at each tick.
@@ -115,7 +103,7 @@ func (q *Queue) checkAggregation(now time.Time) {
 			state.measuredRoundCount = 0
 		}
 		isSmall := state.measuredRoundCount >= minMeasuredRounds && excess < maxSmallExcess
-		if q.config.AlwaysAggregate || isSmall {
+		if (q.config.AlwaysAggregate || isSmall) && now.After(state.refusedUntil) {
 			q.startAggregation(now)
 		}
 		return
@@ -128,10 +116,10 @@ func (q *Queue) checkAggregation(now time.Time) {
 		q.stopAggregation(now)
 		return
 	}
-	state.pingLatency = max(state.pingLatency, min(now.Sub(state.checkedAt)-TickInterval, maxTickDelay))
-	state.checkedAt = now
+	for _, l := range q.links {
+		q.setBulk(now, l, l.isBulk && !l.canAggregate(now))
+	}
 	q.checkAggregators(now)
-	q.checkRaces(now)
 }
 
 func (p *part) fitsChannel() bool {
@@ -149,9 +137,7 @@ func (q *Queue) recordVolume(now time.Time, l *link, p *part) {
 		excess = bulkBurst
 	}
 	l.bulkUntil = now.Add(excess)
-	if excess >= bulkBurst && l.aggregator != nil {
-		q.moveLink(now, l, nil)
-	}
+	q.setBulk(now, l, l.isBulk || excess >= bulkBurst)
 }
 
 func (p *part) addToExcess(excess, pointInterval time.Duration) time.Duration {
@@ -171,18 +157,31 @@ func (l *link) canAggregate(now time.Time) bool {
 	return true
 }
 
-// moveLink continues l through target, or directly if that is nil.
-func (q *Queue) moveLink(now time.Time, l *link, target *Aggregator) {
-	q.endRace(l)
-	l.aggregator = target
-	if l.session == nil {
+func (q *Queue) setBulk(now time.Time, l *link, isBulk bool) {
+	if l.isBulk == isBulk {
+		return
+	}
+	l.isBulk = isBulk
+	q.paths.SetAggregatorBypass(l.address, isBulk)
+	q.followPath(now, l)
+}
+
+// resolvePath returns the selected forwarder of l, and its Aggregator if l uses a channel of that.
+func (q *Queue) resolvePath(l *link) (forwarder string, _ *Aggregator) {
+	forwarder = q.paths.GetForwarder(l.address)
+	if l.isBulk || !q.aggregation.isActive {
+		return forwarder, nil
+	}
+	return forwarder, q.findAggregator(forwarder)
+}
+
+// followPath replaces the session of l if the default path has changed.
+func (q *Queue) followPath(now time.Time, l *link) {
+	if forwarder, a := q.resolvePath(l); l.session == nil || (l.session.Forwarder == forwarder && l.session.aggregator == a) {
 		return
 	}
 	if l.lastFailure == nil {
 		l.hasHadSession = false // The owner has refused nothing, so a small window would only delay the backlog.
 	}
 	q.replaceSession(now, l)
-	if l.session != nil {
-		l.session.awaitedSince = now
-	}
 }

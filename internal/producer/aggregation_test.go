@@ -100,8 +100,7 @@ func TestFirstWriteConnectsToItsOwnersOnlyIfTheyHaveFewProducers(t *testing.T) {
 	}
 }
 
-func TestServersWithoutAggregationGetDirectConnectionsAtOnce(t *testing.T) {
-	// The released nodes answer 404, or 403 to a token without the scope admin.
+func TestFailedTrialGivesDirectConnectionsAtOnce(t *testing.T) {
 	for _, code := range []series.Code{series.CodeUnavailable, series.CodeInvalid, series.CodeForbidden} {
 		f := newRelayFixture(t, 0)
 		write := f.submitFrame(f.layout, 0)
@@ -199,7 +198,7 @@ func TestCrashedOwnerIsProbedThroughForwardersOnlyAfterTheTimeOfATakeover(t *tes
 		return count
 	}
 	require.Zero(t, countForwardedProbes(400*time.Millisecond))
-	require.GreaterOrEqual(t, countForwardedProbes(2*time.Second), 15)
+	require.GreaterOrEqual(t, countForwardedProbes(2*time.Second), 10, "the probe budget permits five in a round")
 }
 
 func TestSlowAggregatorsDoNotMakeAFirstWriteConnectDirectly(t *testing.T) {
@@ -221,7 +220,7 @@ func TestOneAnsweredProbeOpensFewDirectConnections(t *testing.T) {
 			f.queue.HandleProbeResult(f.now, f.probes[0], true)
 		}
 	}
-	require.Len(t, f.connections, maxIndependentLateLinks)
+	require.Len(t, f.connections, 1)
 }
 
 func TestStalledAggregatedProducerRarelyRefreshesItsRoutes(t *testing.T) {
@@ -243,8 +242,9 @@ func TestLinksNeverUseAClosedAggregatorUnderRandomLoss(t *testing.T) {
 				f.queue.HandleProbeResult(f.now, f.probes[0], true)
 			}
 			for _, l := range f.queue.links {
-				require.True(t, l.aggregator == nil || !l.aggregator.isClosed, "seed=%d", seed)
-				require.True(t, l.session == nil || l.session.aggregator == l.aggregator, "seed=%d", seed)
+				require.True(t, l.getAggregator() == nil || !l.getAggregator().isClosed, "seed=%d", seed)
+				_, expected := f.queue.resolvePath(l)
+				require.True(t, l.session == nil || l.session.aggregator == expected, "seed=%d", seed)
 			}
 		}
 	}
@@ -268,24 +268,13 @@ func TestAllProducersPreferTheSameFewNodesOnDifferentHosts(t *testing.T) {
 	}
 }
 
-func TestOwnerThatPredatesAggregationGetsADirectConnectionWithoutAProbe(t *testing.T) {
-	f := newRelayFixture(t, crowdedIntervalMs)
-	f.writeAndWait(TickInterval)
-	f.isReachable = func(_ *Aggregator, address string) bool { return address != "released" }
-	f.moveRange(0, "released")
-	f.writeAndWait(TickInterval)
-	s := f.queue.getLink("released").session
-	f.queue.HandleBatch(f.now, s.aggregator, &pb.ChannelBatch{ClosedChannels: []uint64{s.channel}})
-	f.executeActions()
-	f.requirePoints(f.completeHandshake("released"), point{0, 3, 0})
-}
-
 func TestRefusedProducerDialsNoFurtherAggregatorForAWhile(t *testing.T) {
 	f := newRelayFixture(t, crowdedIntervalMs)
 	f.writeAndWait(TickInterval)
 	for _, a := range slices.Clone(f.queue.aggregation.open) {
 		f.queue.HandleAggregatorFailure(f.now, a, series.Errorf(series.CodeInvalid, "unknown path"))
 	}
+	f.queue.config.AlwaysAggregate = true
 	f.writeAndWait(exclusionDuration)
 	require.Empty(t, f.queue.aggregation.open)
 	f.writeAndWait(TickInterval)

@@ -1,11 +1,11 @@
 package producer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/route"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -22,7 +22,7 @@ type Aggregator struct {
 	isSendScheduled       bool // A SendBatch awaits its call of TakeBatch.
 	lastChannel           uint64
 	sessions              map[uint64]*Session
-	pings                 map[uint64]*ping
+	pings                 map[uint64]*route.Probe
 
 	// The content of the next batches.
 	unopenedSessions, readySessions []*Session
@@ -32,7 +32,6 @@ type Aggregator struct {
 	// silentTime counts the ticks for which a batch has been awaited, which discounts a pause of this process.
 	isAwaited  bool
 	silentTime time.Duration
-	roundTrip  time.Duration // The shortest one of a ping, or 0.
 }
 
 // Batch is the next message to an Aggregator. Like a Request, it refers only to immutable data. The zero value is empty.
@@ -77,7 +76,7 @@ func (q *Queue) TakeBatch(now time.Time, a *Aggregator, batch *Batch) bool {
 	message.Opens, a.unsentPings = a.unsentPings, nil
 	message.ClosedChannels, a.closedChannels = a.closedChannels, nil
 	a.takeHellos(now, batch)
-	q.takeRequests(now, a, batch)
+	q.takeRequests(a, batch)
 	a.isSendScheduled = false
 	if len(a.readySessions) > 0 {
 		q.scheduleBatch(a)
@@ -102,16 +101,13 @@ func (a *Aggregator) takeHellos(now time.Time, batch *Batch) {
 	a.unopenedSessions = postponed
 }
 
-func (q *Queue) takeRequests(now time.Time, a *Aggregator, batch *Batch) {
+func (q *Queue) takeRequests(a *Aggregator, batch *Batch) {
 	takenCount := 0
 	for sizeBytes := int64(0); takenCount < len(a.readySessions) && sizeBytes < targetBatchBytes; takenCount++ {
 		if batch.requestCount == len(batch.requests) {
 			batch.requests = append(batch.requests, new(Request))
 		}
 		s, request := a.readySessions[takenCount], batch.requests[batch.requestCount]
-		if s.link != nil && s.link.sentCount == 0 {
-			s.awaitedSince = now
-		}
 		hasRequest := q.TakeRequest(s, request)
 		if hasRequest {
 			batch.message.Channels = append(batch.message.Channels, s.channel)
@@ -149,20 +145,21 @@ func (q *Queue) HandleBatch(now time.Time, a *Aggregator, batch *pb.ChannelBatch
 	a.isAwaited, a.silentTime = false, 0
 	if !a.isConnected {
 		a.isConnected = true
-		q.pingAggregator(now, a)
+		q.applyAggregators(now)
+		q.scheduleBatch(a)
 	}
 	for index, channel := range batch.Channels {
 		if s := a.sessions[channel]; s != nil {
 			q.handleChannelFrame(now, s, batch.Frames[index])
 		} else {
-			q.handlePingResult(now, a.pings[channel], true)
+			q.handlePingResult(now, a, channel, true)
 		}
 	}
 	for _, channel := range batch.ClosedChannels {
 		if s := a.sessions[channel]; s != nil {
 			q.handleChannelFailure(now, s, "the channel was closed")
 		} else {
-			q.handlePingResult(now, a.pings[channel], false)
+			q.handlePingResult(now, a, channel, false)
 		}
 	}
 }
@@ -173,23 +170,11 @@ func (q *Queue) handleChannelFrame(now time.Time, s *Session, frame []byte) {
 		q.handleChannelFailure(now, s, err.Error())
 		return
 	}
-	s.link.wasRelayed = true
 	q.HandleResponse(now, s, &response)
 	q.endTrial(now)
 }
 
-// handleChannelFailure retries through the other aggregator if this one has not reached the owner. It retries
-// directly if the owner may predate aggregation, or if the aggregators have failed for as long as a race takes.
 func (q *Queue) handleChannelFailure(now time.Time, s *Session, cause string) {
-	switch l := s.link; {
-	case s.isHandshakeComplete:
-	case !l.wasRelayed || now.Sub(l.progressAt) > raceTimeout:
-		q.endRace(l)
-		l.postponeReturn(now)
-		l.aggregator = nil
-	default:
-		l.aggregator = cmp.Or(q.findAlternative(s.aggregator), s.aggregator)
-	}
 	failure := series.Errorf(series.CodeUnavailable, "connection to %s through %s: %s", s.Address, s.aggregator.Address, cause)
 	q.HandleDisconnect(now, s, failure)
 	q.endTrial(now)

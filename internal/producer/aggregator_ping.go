@@ -1,68 +1,70 @@
 package producer
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/route"
 )
 
-// ping is a channel that an owner answers without a commit, or the aggregator itself if link is nil.
-type ping struct {
-	aggregator *Aggregator
-	channel    uint64
-	link       *link
-	sentAt     time.Time
-}
+const (
+	// A ping follows the writes in flight. Beyond smallUploadPointCount, they may take as long as at 1 Mbit/s.
+	smallUploadPointCount = 32 << 10
+	uploadTimePerPoint    = 20 * time.Microsecond
+)
 
-func (q *Queue) sendPing(now time.Time, a *Aggregator, l *link) *ping {
-	a.lastChannel++
-	sent := &ping{aggregator: a, channel: a.lastChannel, link: l, sentAt: now}
-	open := &pb.ChannelOpen{Channel: sent.channel, IsPing: true}
-	if l != nil {
-		open.Address = l.address
-	}
-	a.pings[sent.channel] = sent
-	a.unsentPings = append(a.unsentPings, open)
-	q.scheduleBatch(a)
-	return sent
-}
-
-// pingAggregator starts the silence timeout of a, unless that is running.
-func (q *Queue) pingAggregator(now time.Time, a *Aggregator) {
-	if !a.isAwaited {
-		a.isAwaited = true
-		q.sendPing(now, a, nil)
-	}
-}
-
-// cancelPing accepts nil, and a ping that has ended. It causes no batch of its own.
-func cancelPing(p *ping) {
-	if p != nil && p.aggregator.pings[p.channel] != nil {
-		delete(p.aggregator.pings, p.channel)
-		p.aggregator.closedChannels = append(p.aggregator.closedChannels, p.channel)
-	}
-}
-
-// handlePingResult ignores nil, which stands for a ping that has ended.
-func (q *Queue) handlePingResult(now time.Time, p *ping, isAnswered bool) {
-	if p == nil {
+// sendPing sends probe as a channel that the owner answers without a commit. It also pings the aggregator itself, as a keepalive.
+func (q *Queue) sendPing(now time.Time, probe *route.Probe) {
+	a := q.findAggregator(probe.Forwarder)
+	if a == nil {
+		q.paths.HandleProbeResult(now, probe, false)
 		return
 	}
-	a := p.aggregator
-	delete(a.pings, p.channel)
-	if p.link != nil {
-		q.handleRaceResult(now, p, isAnswered)
-	} else if latency := now.Sub(p.sentAt); a.roundTrip == 0 || latency < a.roundTrip {
-		a.roundTrip = latency
+	a.pings[a.openPing(probe.Owner)] = probe
+	if !a.isAwaited {
+		a.isAwaited = true
+		a.openPing("")
+	}
+	q.scheduleBatch(a)
+}
+
+func (a *Aggregator) openPing(address string) (channel uint64) {
+	a.lastChannel++
+	a.unsentPings = append(a.unsentPings, &pb.ChannelOpen{Channel: a.lastChannel, Address: address, IsPing: true})
+	return a.lastChannel
+}
+
+// handlePingResult ignores a channel that has ended, or is a keepalive.
+func (q *Queue) handlePingResult(now time.Time, a *Aggregator, channel uint64, isAnswered bool) {
+	if probe := a.pings[channel]; probe != nil {
+		delete(a.pings, channel)
+		q.HandleProbeResult(now, probe, isAnswered)
 	}
 }
 
-// getRoundTrip returns the shortest round trip to an aggregator, or 0 if none is known.
-func (q *Queue) getRoundTrip() (shortest time.Duration) {
-	for _, a := range q.aggregation.open {
-		if shortest == 0 || (a.roundTrip > 0 && a.roundTrip < shortest) {
-			shortest = a.roundTrip
+// expirePings fails the pings of a that have timed out, or all of them if a is closed. The next tick applies the results.
+func (q *Queue) expirePings(now time.Time, a *Aggregator) {
+	if len(a.pings) == 0 {
+		return
+	}
+	for _, channel := range slices.Sorted(maps.Keys(a.pings)) {
+		if probe := a.pings[channel]; a.isClosed || probe.GetAge(now) > route.ProbeTimeout {
+			delete(a.pings, channel)
+			a.closedChannels = append(a.closedChannels, channel)
+			q.paths.HandleProbeResult(now, probe, false)
 		}
 	}
-	return shortest
+}
+
+// estimateUploadTime returns the time that the writes in flight through a may need.
+func (q *Queue) estimateUploadTime(a *Aggregator) time.Duration {
+	var pointCount int64
+	for _, l := range q.links {
+		if l.getAggregator() == a {
+			pointCount += l.sentPoints
+		}
+	}
+	return time.Duration(max(pointCount-smallUploadPointCount, 0)) * uploadTimePerPoint
 }

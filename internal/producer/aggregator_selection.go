@@ -18,11 +18,9 @@ const (
 	// An aggregator that has failed is not selected for exclusionDuration.
 	exclusionDuration = 30 * time.Second
 
-	// An aggregator has failed if it sends nothing for these times after a dial, or as
-	// the challenger in a race. The times rise with the recent failures.
-	aggregatorDialTimeout    = 500 * time.Millisecond
-	aggregatorSilenceTimeout = 100 * time.Millisecond
-	maxTimeoutFactor         = 16
+	// A dial of an aggregator times out after aggregatorDialTimeout for each recent failure, up to maxTimeoutFactor.
+	aggregatorDialTimeout = 500 * time.Millisecond
+	maxTimeoutFactor      = 16
 )
 
 type exclusion struct {
@@ -84,17 +82,44 @@ func (q *Queue) selectAggregators(now time.Time) {
 	// The oldest exclusions end early if too few nodes remain.
 	excessCount := len(state.exclusions) - max(len(owners)-minAggregators, 0)
 	state.exclusions = state.exclusions[max(excessCount, 0):]
-	if now.Before(state.refusedUntil) {
-		owners = slices.DeleteFunc(owners, func(node route.Node) bool { return q.findAggregator(node.Address) == nil })
-	}
 	state.selected = nil
 	for _, node := range q.chooseAggregators(owners) {
 		state.selected = append(state.selected, q.getAggregator(now, node.Address))
 	}
-	for _, a := range slices.Clone(state.open) {
-		if !q.routing.routes.HasOwner(a.Address) { // A node that has lost its ranges is degraded or stopping.
-			q.closeAggregator(now, a)
+	q.applyAggregators(now)
+}
+
+// applyAggregators closes the aggregators that are not needed, passes the others to the selector, and moves the links.
+func (q *Queue) applyAggregators(now time.Time) {
+	state := &q.aggregation
+	awaitsPrimary := len(state.selected) > 0 && !state.selected[0].isConnected
+	var connected, dialing []string
+	var open []*Aggregator
+	for _, a := range slices.Concat(state.selected, state.open) {
+		// A node that has lost its ranges is degraded or stopping.
+		canServe := a.isConnected && !a.isClosed && q.routing.routes.HasOwner(a.Address)
+		switch {
+		case slices.Contains(open, a):
+			continue
+		case !slices.Contains(state.selected, a) && !(canServe && awaitsPrimary):
+			a.isClosed = true
+			q.expirePings(now, a)
+			q.addAction(Action{Kind: CloseAggregator, Aggregator: a})
+			continue
+		case a.isConnected:
+			connected = append(connected, a.Address)
+		default:
+			dialing = append(dialing, a.Address)
 		}
+		open = append(open, a)
+	}
+	state.open, state.isActive = open, state.isActive || len(connected) > 0
+	if !state.isActive {
+		dialing = nil
+	}
+	q.paths.SetAggregators(append(connected, dialing...))
+	for _, l := range q.links {
+		q.followPath(now, l)
 	}
 }
 
@@ -113,63 +138,25 @@ func (q *Queue) getAggregator(now time.Time, address string) *Aggregator {
 		return a
 	}
 	state := &q.aggregation
-	delay := reconnectBackoff.DrawDelay(q.random, state.failureCount)
-	a := &Aggregator{Address: address, StartAt: now.Add(delay), isAwaited: true, sessions: map[uint64]*Session{}, pings: map[uint64]*ping{}}
+	delay := reconnectBackoff.DrawDelay(q.random, len(state.exclusions))
+	a := &Aggregator{Address: address, StartAt: now.Add(delay), isAwaited: true, sessions: map[uint64]*Session{}, pings: map[uint64]*route.Probe{}}
 	state.open = append(state.open, a)
 	q.addAction(Action{Kind: OpenAggregator, Aggregator: a})
 	return a
 }
 
-// findAlternative returns the first selected aggregator that is connected and is not current, or nil.
-func (q *Queue) findAlternative(current *Aggregator) *Aggregator {
-	for _, a := range q.aggregation.selected {
-		if a != current && a.isConnected {
-			return a
-		}
-	}
-	return nil
-}
-
-// findDefaultAggregator returns the aggregator for a link that has none, or nil if none is selected.
-func (q *Queue) findDefaultAggregator() *Aggregator {
-	if len(q.aggregation.selected) == 0 {
-		return nil
-	}
-	return cmp.Or(q.findAlternative(nil), q.aggregation.selected[0])
-}
-
-// closeAggregator moves the links of a, which is not selected.
-func (q *Queue) closeAggregator(now time.Time, a *Aggregator) {
-	index := slices.Index(q.aggregation.open, a)
-	if index < 0 {
-		return
-	}
-	q.aggregation.open = slices.Delete(q.aggregation.open, index, index+1)
-	a.isClosed = true
-	q.addAction(Action{Kind: CloseAggregator, Aggregator: a})
-	q.moveLinks(now, a, q.findDefaultAggregator())
-}
-
-func (q *Queue) moveLinks(now time.Time, source, target *Aggregator) {
-	for _, l := range q.links {
-		if l.aggregator == source {
-			q.moveLink(now, l, target)
-		}
-	}
-}
-
 // HandleAggregatorFailure processes the failure of the connection of a, or of the attempt to open it.
-// A failure that is not retryable means that the node refuses the credentials, or predates aggregation.
 func (q *Queue) HandleAggregatorFailure(now time.Time, a *Aggregator, failure *series.Error) {
 	if a.isClosed {
 		return
 	}
 	a.isClosed = true // The moves of its links then schedule no batch.
-	q.endTrial(now)
 	if !failure.Retryable() {
 		q.aggregation.refusedUntil = now.Add(exclusionDuration)
-		q.moveLinks(now, a, nil) // Only an owner can refuse a write permanently.
+		q.stopAggregation(now) // Only an owner can refuse a write permanently.
+		return
 	}
+	q.endTrial(now)
 	q.excludeAggregator(now, a)
 }
 
@@ -177,11 +164,8 @@ func (q *Queue) HandleAggregatorFailure(now time.Time, a *Aggregator, failure *s
 // when many producers start together, which is when direct connections cost most.
 func (q *Queue) excludeAggregator(now time.Time, a *Aggregator) {
 	a.isClosed = true
-	state := &q.aggregation
-	state.failureCount++
-	state.exclusions = append(state.exclusions, exclusion{a.Address, now.Add(exclusionDuration)})
+	q.aggregation.exclusions = append(q.aggregation.exclusions, exclusion{a.Address, now.Add(exclusionDuration)})
 	q.selectAggregators(now)
-	q.closeAggregator(now, a)
 }
 
 // checkAggregators runs at each tick.
@@ -189,34 +173,23 @@ func (q *Queue) checkAggregators(now time.Time) {
 	state := &q.aggregation
 	if len(state.exclusions) > 0 && now.After(state.exclusions[0].endsAt) {
 		state.exclusions = state.exclusions[1:]
-		state.failureCount = len(state.exclusions)
-		q.selectAggregators(now)
-	}
-	if !state.refusedUntil.IsZero() && now.After(state.refusedUntil) {
-		state.refusedUntil = time.Time{}
 		q.selectAggregators(now)
 	}
 	for _, a := range slices.Clone(state.open) {
 		if a.isAwaited && now.After(a.StartAt) {
 			a.silentTime += TickInterval
 		}
-		hasLinks := slices.ContainsFunc(q.links, func(l *link) bool { return l.aggregator == a })
-		switch {
-		case a.isAwaited && a.silentTime > q.getSilenceTimeout(a):
+		timeout := route.ProbeTimeout + q.estimateUploadTime(a)
+		if !a.isConnected {
+			timeout = time.Duration(min(1+len(state.exclusions), maxTimeoutFactor)) * aggregatorDialTimeout
+		}
+		if a.silentTime > timeout && !a.isClosed {
 			q.excludeAggregator(now, a)
-		case !slices.Contains(state.selected, a) && !hasLinks:
-			q.closeAggregator(now, a)
-		case len(a.unopenedSessions) > 0:
+			continue
+		}
+		q.expirePings(now, a)
+		if len(a.unopenedSessions) > 0 {
 			q.scheduleBatch(a)
 		}
 	}
-}
-
-func (q *Queue) getSilenceTimeout(a *Aggregator) time.Duration {
-	factor := time.Duration(min(1+q.aggregation.failureCount, maxTimeoutFactor))
-	allowance := winningFactor*q.getExpectedDelay() + q.estimateUploadTime(a)
-	if !a.isConnected {
-		return factor*aggregatorDialTimeout + allowance
-	}
-	return factor*aggregatorSilenceTimeout + allowance
 }

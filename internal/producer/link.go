@@ -34,15 +34,9 @@ type link struct {
 	// isDisconnected lasts from a failed connection until an acknowledgement. isPostponed marks a failure during an outage.
 	isDisconnected, isPostponed bool
 
-	aggregator *Aggregator // Nil if the sessions have their own connections.
-	race       *race       // Nil between races.
-	racedAt    time.Time
-	wasRelayed bool // The owner has responded through an aggregator.
-	// The link tries the primary aggregator at nextReturnAt. returnCount is the state of that backoff.
-	nextReturnAt time.Time
-	returnCount  int
 	// bulkUntil is the time by which the recent parts would be sent at one point in each bulkPointInterval.
 	bulkUntil time.Time
+	isBulk    bool // It bypasses the aggregators.
 
 	// progressAt is the time of the last acknowledgement, or at which parts ceased to be empty.
 	progressAt time.Time
@@ -65,13 +59,18 @@ func (q *Queue) getLink(address string) *link {
 	if l == nil {
 		q.lastLinkID++
 		l = &link{address: address, id: q.lastLinkID}
-		if address != noAddress && (q.aggregation.isTrial || q.findAlternative(nil) != nil) {
-			l.aggregator = q.findDefaultAggregator()
-		}
 		q.linksByAddress[address] = l
 		q.links = append(q.links, l)
 	}
 	return l
+}
+
+// getAggregator returns nil unless the session of l is a channel.
+func (l *link) getAggregator() *Aggregator {
+	if l.session == nil {
+		return nil
+	}
+	return l.session.aggregator
 }
 
 // enqueuePart appends p to the link of its shard, and returns that link.

@@ -34,18 +34,20 @@ func (q *Queue) checkPaths(now time.Time) {
 	var lateLinks []*link
 	for _, l := range q.links {
 		isWaiting := l.parts.length > 0 && l.address != noAddress && (!isInOutage || !l.isDisconnected)
-		if isWaiting && q.needsProbes(now, l) && !l.isNodeFull(now) && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) {
+		if isWaiting && !l.isNodeFull(now) && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) && !q.awaitsAggregator(now, l) {
 			lateLinks = append(lateLinks, l)
 		}
 	}
 	isCauseShared := len(lateLinks) > max(maxIndependentLateLinks, len(q.links)/2) || stallTimeout > StaleRouteTimeout
 	slices.SortStableFunc(lateLinks, func(a, b *link) int { return a.progressAt.Compare(b.progressAt) })
-	for _, l := range lateLinks {
-		if isCauseShared && !isStalled(l) {
+	for index, l := range lateLinks {
+		// The shared cause can be the aggregator, which one race shows.
+		testsAggregator := index == 0 && l.getAggregator() != nil && now.Sub(l.progressAt) > lateLatency
+		if isCauseShared && !isStalled(l) && !testsAggregator {
 			continue
 		}
 		l.reportedWait = stallTimeout
-		if !isCauseShared {
+		if !isCauseShared || testsAggregator {
 			l.reportedWait = min(lateLatency, stallTimeout)
 		}
 		if now.Sub(l.progressAt) > l.reportedWait && !l.stoppedAt.Equal(l.progressAt) {
@@ -58,8 +60,19 @@ func (q *Queue) checkPaths(now time.Time) {
 	q.applyPathEvents(now)
 }
 
-// measureLatency follows an acknowledgement. It times one part of l after another.
-func (q *Queue) measureLatency(now time.Time, l *link) {
+// awaitsAggregator reports whether l waits for the dial of its aggregator, or behind other writes to that.
+func (q *Queue) awaitsAggregator(now time.Time, l *link) bool {
+	a := l.getAggregator()
+	return a != nil && (!a.isConnected || now.Sub(l.progressAt) < q.estimateUploadTime(a))
+}
+
+// measurePath follows an acknowledgement, and precedes the update of progressAt. It times one part of l after another.
+func (q *Queue) measurePath(now time.Time, l *link, acknowledgedBytes int64) {
+	q.paths.RecordAcknowledgedBytes(now, acknowledgedBytes)
+	// The owner has waited for the network, and further writes follow.
+	if l.session.receivingAt.After(l.progressAt) && l.parts.length > 0 {
+		q.paths.ReportSaturated(now, l.address, float64(acknowledgedBytes)/now.Sub(l.progressAt).Seconds())
+	}
 	if isReleased := l.timedPart.payload == nil; isReleased {
 		q.paths.RecordLatency(now.Sub(l.timedSince))
 		l.timedPart, l.timedSince = l.parts.last, now
@@ -69,21 +82,17 @@ func (q *Queue) measureLatency(now time.Time, l *link) {
 func (q *Queue) applyPathEvents(now time.Time) {
 	for _, event := range q.paths.TakeEvents() {
 		l := q.getLink(event.Probe.Owner)
-		if l.aggregator != nil && event.Kind != route.StartProbe {
-			q.recordAnsweredProbe(now, l, event.Probe)
-			continue
-		}
 		switch event.Kind {
 		case route.StartProbe:
-			q.addAction(Action{Kind: StartProbe, Probe: event.Probe})
+			if event.Probe.IsPing {
+				q.sendPing(now, event.Probe)
+			} else {
+				q.addAction(Action{Kind: StartProbe, Probe: event.Probe})
+			}
 		case route.PathChanged:
-			if l.awaitsLargeTransfer() {
-				continue
+			if l.session == nil || l.session.Forwarder != q.paths.GetForwarder(l.address) { // An earlier event may have moved it.
+				q.changePath(now, l)
 			}
-			if now.Sub(l.timedSince) <= q.paths.GetLateLatency() && !l.isStalled(now) {
-				l.hasHadSession = false // The owner keeps up, so a small window would only delay writes.
-			}
-			q.replaceSession(now, l)
 		case route.PathConfirmed:
 			if !event.WasOvertaken {
 				q.toleratedWait = min(max(q.toleratedWait, l.reportedWait*3/2), maxToleratedWait)
@@ -95,10 +104,42 @@ func (q *Queue) applyPathEvents(now time.Time) {
 	}
 }
 
+// changePath continues l on the path that the selector has chosen for it.
+func (q *Queue) changePath(now time.Time, l *link) {
+	previous := l.getAggregator()
+	isLate := now.Sub(l.timedSince) > q.paths.GetLateLatency() || l.isStalled(now)
+	switch {
+	case previous != nil:
+		hasFailed := isLate && q.areMostLinksSilent(now, previous)
+		if q.followPath(now, l); hasFailed {
+			q.excludeAggregator(now, previous)
+		}
+	case !l.awaitsLargeTransfer():
+		if !isLate {
+			l.hasHadSession = false // The owner keeps up, so a small window would only delay writes.
+		}
+		q.replaceSession(now, l)
+	}
+}
+
+// areMostLinksSilent reports whether most links of a await a response beyond the usual latency.
+func (q *Queue) areMostLinksSilent(now time.Time, a *Aggregator) bool {
+	linkCount, silentCount := 0, 0
+	for _, l := range q.links {
+		if l.getAggregator() == a && l.parts.length > 0 {
+			linkCount++
+			if min(now.Sub(l.progressAt), now.Sub(l.session.StartAt)) > q.paths.GetLateLatency() {
+				silentCount++
+			}
+		}
+	}
+	return silentCount > max(1, linkCount/2)
+}
+
 // isConnectionStuck reports whether the session of l waits for a lost packet, on a path that has answered probe.
 func (q *Queue) isConnectionStuck(now time.Time, l *link, probe *route.Probe) bool {
 	s := l.session
-	if s == nil {
+	if s == nil || s.aggregator != nil { // A ping shares the connections of a channel.
 		return false
 	}
 	if !s.isHandshakeComplete {

@@ -38,7 +38,6 @@ func (q *Queue) removeObsoleteLinks(now time.Time) {
 			retained = append(retained, l)
 		} else {
 			q.endSession(now, l)
-			q.endRace(l)
 			delete(q.linksByAddress, l.address)
 		}
 	}

@@ -32,7 +32,6 @@ type Session struct {
 	link                *link       // Nil once the session has ended.
 	aggregator          *Aggregator // Nil if the session has its own connection.
 	channel             uint64      // Of aggregator. It is 0 until Hello is sent.
-	awaitedSince        time.Time   // When the link moved to the channel, or that last sent a request with none in flight.
 	isHandshakeComplete bool
 	isSendScheduled     bool  // A SendRequest awaits its call of TakeRequest.
 	followsRefusal      bool  // The next request ends the node's discarding of requests.
@@ -102,15 +101,16 @@ func (q *Queue) openSession(now time.Time, l *link) {
 	if l.sentCount == 0 {
 		l.firstGeneration, l.durableCount = q.lastGeneration, 0
 	}
+	forwarder, aggregator := q.resolvePath(l)
 	s := &Session{
 		Address:   l.address,
-		Forwarder: q.paths.GetForwarder(l.address),
+		Forwarder: forwarder,
 		Hello: &pb.WriteHello{
 			Producer: q.config.Producer, Generation: q.lastGeneration, FirstGeneration: l.firstGeneration, NumbersMutations: true,
 		},
 		StartAt:     now,
 		link:        l,
-		aggregator:  l.aggregator,
+		aggregator:  aggregator,
 		windowBytes: unlimitedWindowBytes,
 	}
 	if l.hasHadSession {
@@ -259,16 +259,18 @@ func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse
 }
 
 func (q *Queue) acknowledgeMutations(now time.Time, l *link, durableCount uint64) {
+	var acknowledgedBytes int64
 	for p := l.parts.first; p != nil && (l.durableCount < durableCount || p.isJoined); p = l.parts.first {
 		if !p.isJoined {
 			l.durableCount++
 		}
 		l.recordAckDelay(now, p)
 		l.session.windowBytes += 2 * (p.estimateBlockBytes() + partOverheadBytes)
+		acknowledgedBytes += p.estimateBlockBytes()
 		p.markMayBeStored() // Another part of its write can still fail.
 		q.discardPart(l, p)
 	}
-	q.measureLatency(now, l)
+	q.measurePath(now, l, acknowledgedBytes)
 	q.recordReconnect(now, l)
 	l.progressAt, l.lastFailure, l.endedSessionCount = now, nil, 0
 	l.session.fullAt = time.Time{}

@@ -31,7 +31,7 @@ func (q *Queue) Tick(now time.Time) {
 	q.expireAbandonedParts(now)
 	mayHaveStaleRoutes := q.resumeRanges(now)
 	for _, l := range q.links {
-		if l.isStalled(now) && q.needsProbes(now, l) {
+		if l.isStalled(now) {
 			mayHaveStaleRoutes = true
 		}
 		if l.parts.length > 0 && q.isExpired(now, l.minSubmittedAt) {

@@ -34,7 +34,7 @@ func (s *Selector) choosePadding(now time.Time, p *path) {
 	interval := min(time.Duration(len(s.paths))*paddingIntervalPerPath, maxPaddingInterval)
 	if now.Sub(p.padding.lateSince) >= minPaddedLateness && now.Sub(p.padding.paddedAt) >= interval {
 		p.padding.isEnabled, p.padding.paddedAt = true, now
-	} else if p.forwarder == Direct {
+	} else if !p.isRerouted {
 		p.padding.isEnabled = false
 	}
 }

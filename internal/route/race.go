@@ -9,14 +9,16 @@ const (
 	// The first alternative starts one typical latency after the current path, within these limits.
 	minAlternativeDelay = 15 * time.Millisecond
 	maxAlternativeDelay = 100 * time.Millisecond
-	// The probes of a thousand clients for one failed host would need 100,000 TLS handshakes. So the first
-	// round of a crowded Selector waits for about as long as a takeover, and no failure starts a round early.
-	crowdedAlternativeDelay = 250 * time.Millisecond
+	// The probes of a thousand clients for one failed host would need 100,000 TLS handshakes. So a client
+	// with aggregators tries no other forwarder before a takeover would have ended.
+	aggregatedForwarderDelay = 500 * time.Millisecond
 	// Each round tries twice as many forwarders as the previous one. Most hosts reach an owner that keeps its ranges,
 	// so the 15 forwarders of maxRoundCount rounds almost certainly include one of those.
 	maxRoundCount = 4
 	// minWinningMargin is the least time by which an alternative must precede the current path.
 	minWinningMargin = 10 * time.Millisecond
+	// An aggregator delays a ping by up to two of its rounds, and on a busy cluster every move adds to the load.
+	aggregatedWinningMargin = 70 * time.Millisecond
 	// The delay between races doubles while an owner stays late.
 	minRaceDelay = 40 * time.Millisecond
 	maxRaceDelay = 3 * time.Second
@@ -70,10 +72,14 @@ func (s *Selector) handleRaceResult(now time.Time, p *path, probe *Probe, isAnsw
 			latency := now.Sub(probe.startedAt)
 			r.winner, r.winsAt = probe, now.Add(max(minWinningMargin, latency))
 			p.recovery.forwardedLatency = latency
-			if s.wasHostOvertaken(now, p) {
+			switch {
+			case r.current == nil:
+			case r.current.IsPing:
+				r.winsAt = now.Add(max(aggregatedWinningMargin+2*latency, s.typicalLatency))
+			case s.wasHostOvertaken(now, p):
 				r.winsAt = now
-			} else if r.current != nil {
-				r.repetition = s.startProbe(now, p, p.forwarder)
+			default:
+				r.repetition = s.startProbe(now, p, r.current.Forwarder)
 			}
 		}
 	}
@@ -98,37 +104,55 @@ func (s *Selector) advanceRace(now time.Time, p *path) {
 		}
 		return
 	}
-	if r.roundCount < maxRoundCount {
-		if !s.isRoundDue(now, r) {
+	if r.roundCount < maxRoundCount && s.budget.hasBytes(now) {
+		if !s.isRoundDue(now, p) {
 			return
 		}
-		s.startRound(now, p)
+		if s.startRound(now, p); s.usesAggregators(p) {
+			return
+		}
 	}
 	if !r.hasPendingProbe() {
 		p.endRace(now)
 	}
 }
 
-func (s *Selector) isRoundDue(now time.Time, r *race) bool {
-	age := now.Sub(r.startedAt)
-	if r.current != nil && r.current.IsPadded {
+func (s *Selector) isRoundDue(now time.Time, p *path) bool {
+	r := p.race
+	age, delay := now.Sub(r.startedAt), max(s.typicalLatency, minAlternativeDelay)
+	switch {
+	case r.current != nil && r.current.IsPadded:
 		return age >= paddedAlternativeDelay<<r.roundCount
+	case !s.usesAggregators(p) || r.roundCount == 0:
+		return !r.hasPendingProbe() || age >= min(delay, maxAlternativeDelay)<<r.roundCount
+	case r.roundCount == 1:
+		return age >= 2*delay
+	default:
+		return age >= aggregatedForwarderDelay<<(r.roundCount-2)
 	}
-	if s.IsCrowded {
-		return age >= crowdedAlternativeDelay<<r.roundCount
-	}
-	return !r.hasPendingProbe() || age >= min(max(s.typicalLatency, minAlternativeDelay), maxAlternativeDelay)<<r.roundCount
 }
 
 func (r *race) hasPendingProbe() bool { return r.current != nil || len(r.alternatives) > 0 }
 
-// startRound probes through further forwarders. The first round also probes the direct path.
+// startRound probes the next paths in the order of their cost: the aggregators, the direct path, and then further forwarders.
 func (s *Selector) startRound(now time.Time, p *path) {
 	r := p.race
-	if p.forwarder != Direct && r.roundCount == 0 {
-		r.alternatives = append(r.alternatives, s.startProbe(now, p, Direct))
+	var forwarders []string
+	furtherCount := 1 << r.roundCount
+	switch isAggregated := s.usesAggregators(p); {
+	case isAggregated && r.roundCount == 0:
+		forwarders, furtherCount = s.aggregators, 0
+	case isAggregated && r.roundCount == 1:
+		forwarders, furtherCount = []string{Direct}, 0
+	case r.roundCount == 0:
+		forwarders = []string{Direct}
 	}
-	for range 1 << r.roundCount {
+	for _, forwarder := range forwarders {
+		if forwarder != s.getCurrentForwarder(p) {
+			r.alternatives = append(r.alternatives, s.startProbe(now, p, forwarder))
+		}
+	}
+	for ; furtherCount > 0 && s.budget.hasBytes(now); furtherCount-- {
 		s.probeNextForwarder(now, p)
 	}
 	r.roundCount++
@@ -138,7 +162,8 @@ func (s *Selector) probeNextForwarder(now time.Time, p *path) {
 	r := p.race
 	start := s.nextNodeIndex % uint64(len(s.nodes))
 	candidates := slices.DeleteFunc(slices.Concat(s.nodes[start:], s.nodes[:start], s.formerNodes), func(node Node) bool {
-		return node.Address == p.owner.Address || node.Address == p.forwarder || slices.Contains(r.forwarders, node)
+		isTried := slices.Contains(r.forwarders, node) || (s.usesAggregators(p) && slices.Contains(s.aggregators, node.Address))
+		return isTried || node.Address == p.owner.Address || node.Address == s.getCurrentForwarder(p)
 	})
 	if len(candidates) == 0 {
 		return

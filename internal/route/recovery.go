@@ -4,14 +4,14 @@ import "time"
 
 const (
 	recoveryProbeInterval = 250 * time.Millisecond
-	// The direct path is used again after consecutive fast answers. Their number
+	// The default path is used again after consecutive fast answers. Their number
 	// doubles if that path fails again within stableDuration.
 	minRecoveryAnswers = 3
 	maxRecoveryAnswers = 48
 	stableDuration     = 30 * time.Second
 )
 
-// recovery tests the direct path while a forwarder is in use.
+// recovery tests the default path while another one is in use.
 type recovery struct {
 	probe            *Probe // Nil unless one is pending.
 	nextProbeAt      time.Time
@@ -32,8 +32,8 @@ func (r *recovery) start(now time.Time) {
 func (r *recovery) finish(now time.Time) { r.probe, r.finishedAt = nil, now }
 
 func (s *Selector) probeRecovery(now time.Time, p *path) {
-	if p.recovery.probe == nil && !now.Before(p.recovery.nextProbeAt) {
-		p.recovery.probe = s.startProbe(now, p, Direct)
+	if p.recovery.probe == nil && !now.Before(p.recovery.nextProbeAt) && !p.trial.isRunning(now) && s.budget.hasSpareBytes(now) {
+		p.recovery.probe = s.startProbe(now, p, s.getDefaultForwarder(p))
 	}
 }
 
@@ -41,7 +41,11 @@ func (s *Selector) handleRecoveryResult(now time.Time, p *path, isAnswered bool)
 	r := &p.recovery
 	probe := r.probe
 	r.probe, r.nextProbeAt = nil, now.Add(recoveryProbeInterval)
-	if !isAnswered || now.Sub(probe.startedAt) > r.forwardedLatency+minAlternativeDelay {
+	maxLatency := r.forwardedLatency + minAlternativeDelay
+	if probe.IsPing {
+		maxLatency = max(maxLatency, s.GetLateLatency()) // The other connections cause the overload that delays an aggregator.
+	}
+	if !isAnswered || probe.GetAge(now) > maxLatency {
 		r.answerCount = 0
 		return
 	}

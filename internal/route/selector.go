@@ -1,4 +1,7 @@
-// Package route decides whether a client reaches an owner directly or through a forwarder.
+// Package route decides whether a client reaches an owner directly or through another node, its forwarder.
+//
+// The default path is direct, or leads through an aggregator: a forwarder to which the client keeps one
+// connection for all owners. Both kinds of forwarder are tested, selected and left by the same rules.
 //
 // A late response only starts probes, which the owner answers without a commit. The path changes
 // only if another path answers and the current one does not. A slow, paused or dead
@@ -38,10 +41,12 @@ type Node struct {
 	Host    string
 }
 
-// Probe is a request on a new connection to Owner through Forwarder. Both are addresses.
+// Probe is a request to Owner through Forwarder. Both are addresses.
 type Probe struct {
 	Owner     string
 	Forwarder string
+	// IsPing selects the open connection to Forwarder, which is an aggregator. Other probes use a new connection.
+	IsPing bool
 	// IsPadded asks for packets of the full size in both directions.
 	IsPadded bool
 
@@ -79,27 +84,30 @@ func (p *Probe) HasOvertaken(now, startedAt time.Time) bool {
 
 // Selector holds the path to each owner. It is not safe for concurrent use.
 type Selector struct {
-	// IsCrowded means that hundreds of other clients may probe the same owners at the same time.
-	IsCrowded bool
-
-	nodes []Node
+	nodes       []Node
+	aggregators []string
 	// formerNodes have lost their ranges, the latest first. A quarantined rack may be the only one that reaches an owner.
 	formerNodes    []Node
 	nextNodeIndex  uint64 // Where the search for a forwarder starts, modulo the number of nodes.
 	typicalLatency time.Duration
 	paths          []*path // Of the owners that were ever late, in that order.
 	pathsByOwner   map[string]*path
+	budget         probeBudget
 	events         []Event
 }
 
 // path is the state for one owner.
 type path struct {
-	owner     Node
-	forwarder string
+	owner Node
+	// forwarder replaces the default one if isRerouted is set.
+	forwarder           string
+	isRerouted          bool
+	bypassesAggregators bool
 	// hasForwarderLeft means that the forwarder has lost its ranges since its selection, so it is degraded or stopping.
 	hasForwarderLeft bool
 	recovery         recovery
 	padding          padding
+	trial            trial
 
 	race       *race // Nil between races.
 	nextRaceAt time.Time
@@ -126,7 +134,7 @@ func (s *Selector) SetNodes(nodes []Node) {
 	for _, p := range s.paths {
 		s.pathsByOwner[p.owner.Address] = p
 		wasOwner := slices.ContainsFunc(previous, func(node Node) bool { return node.Address == p.forwarder })
-		if wasOwner && s.findNode(p.forwarder) < 0 {
+		if p.isRerouted && wasOwner && s.findNode(p.forwarder) < 0 {
 			p.hasForwarderLeft = true
 		}
 	}
@@ -136,17 +144,72 @@ func (s *Selector) findNode(address string) int {
 	return slices.IndexFunc(s.nodes, func(node Node) bool { return node.Address == address })
 }
 
-// GetForwarder returns the address through which owner is reached, or Direct.
-func (s *Selector) GetForwarder(owner string) string {
-	if p := s.pathsByOwner[owner]; p != nil {
-		return p.forwarder
+// getPath returns nil if address is no owner.
+func (s *Selector) getPath(address string) *path {
+	if p := s.pathsByOwner[address]; p != nil {
+		return p
+	}
+	index := s.findNode(address)
+	if index < 0 {
+		return nil
+	}
+	p := &path{owner: s.nodes[index]}
+	s.pathsByOwner[address] = p
+	s.paths = append(s.paths, p)
+	return p
+}
+
+// SetAggregators makes the first of addresses the default forwarder, and the others its first alternatives.
+// It can change the result of GetForwarder, and causes no event.
+func (s *Selector) SetAggregators(addresses []string) {
+	previous := s.aggregators
+	if s.aggregators = addresses; slices.Equal(previous, addresses) {
+		return
+	}
+	for _, p := range s.paths {
+		if !p.bypassesAggregators {
+			isGone := slices.Contains(previous, p.forwarder) && !slices.Contains(addresses, p.forwarder)
+			p.isRerouted = p.isRerouted && !isGone && p.forwarder != s.getDefaultForwarder(p)
+			p.race, p.recovery.probe = nil, nil
+		}
+	}
+}
+
+// SetAggregatorBypass makes the direct path the default one for owner, or ends that. It returns to the default path, and causes no event.
+func (s *Selector) SetAggregatorBypass(owner string, bypassesAggregators bool) {
+	if p := s.getPath(owner); p != nil {
+		*p = path{owner: p.owner, bypassesAggregators: bypassesAggregators}
+	}
+}
+
+// usesAggregators accepts nil, which stands for a path without state.
+func (s *Selector) usesAggregators(p *path) bool {
+	return len(s.aggregators) > 0 && (p == nil || !p.bypassesAggregators)
+}
+
+func (s *Selector) getDefaultForwarder(p *path) string {
+	if s.usesAggregators(p) {
+		return s.aggregators[0]
 	}
 	return Direct
+}
+
+func (s *Selector) getCurrentForwarder(p *path) string {
+	if p != nil && p.isRerouted {
+		return p.forwarder
+	}
+	return s.getDefaultForwarder(p)
+}
+
+// GetForwarder returns the address through which owner is reached, or Direct.
+func (s *Selector) GetForwarder(owner string) string {
+	return s.getCurrentForwarder(s.pathsByOwner[owner])
 }
 
 // RecordLatency takes the time that any owner needed for a response.
 func (s *Selector) RecordLatency(latency time.Duration) {
 	s.typicalLatency += (latency - s.typicalLatency) / latencySmoothing
+	s.budget.recordLatency(latency)
 }
 
 // GetLateLatency returns the wait for a response after which the driver calls ReportLate.
@@ -156,34 +219,29 @@ func (s *Selector) GetLateLatency() time.Duration {
 
 // ReportLate starts a race of the paths to owner, unless one has just ended, or too many are running.
 func (s *Selector) ReportLate(now time.Time, owner string) {
-	p := s.pathsByOwner[owner]
+	p := s.getPath(owner)
 	if p == nil {
-		index := s.findNode(owner)
-		if index < 0 {
-			return
-		}
-		p = &path{owner: s.nodes[index]}
-		s.pathsByOwner[owner] = p
-		s.paths = append(s.paths, p)
+		return
 	}
 	p.padding.recordLateness(now)
 	if neighbor := s.findReroutedNeighbor(now, p); neighbor != nil {
 		p.recovery.forwardedLatency = neighbor.recovery.forwardedLatency
 		p.padding.isEnabled = neighbor.padding.isEnabled
 		s.changePath(now, p, &Probe{Owner: owner, Forwarder: neighbor.forwarder, startedAt: now})
-	} else if p.canStartRace(now) && !s.isAtRaceLimit() {
+	} else if p.canStartRace(now) && !s.isAtRaceLimit() && s.budget.hasBytes(now) {
 		s.choosePadding(now, p)
-		p.startRace(now, s.startProbe(now, p, p.forwarder))
+		p.startRace(now, s.startProbe(now, p, s.getCurrentForwarder(p)))
 	}
 }
 
 // findReroutedNeighbor returns the path to another node of the same host whose race has just found a forwarder, or nil.
 func (s *Selector) findReroutedNeighbor(now time.Time, p *path) *path {
-	if p.forwarder != Direct {
+	if p.isRerouted {
 		return nil
 	}
 	for _, other := range s.paths {
-		isRerouted := other.forwarder != Direct && other.forwarder != p.owner.Address && now.Sub(other.raceWonAt) < raceResultLifetime
+		isRerouted := other.isRerouted && s.usesAggregators(other) == s.usesAggregators(p) &&
+			other.forwarder != p.owner.Address && now.Sub(other.raceWonAt) < raceResultLifetime
 		if isRerouted && other.owner.Host == p.owner.Host {
 			return other
 		}
@@ -205,7 +263,7 @@ func (s *Selector) isAtRaceLimit() bool {
 		if p.race != nil {
 			raceCount++
 		}
-		if p.forwarder != Direct {
+		if p.isRerouted {
 			limit++
 		}
 	}
@@ -217,12 +275,12 @@ func (s *Selector) NeedsTicks() bool {
 	return slices.ContainsFunc(s.paths, (*path).isSuspected)
 }
 
-func (p *path) isSuspected() bool { return p.race != nil || p.forwarder != Direct }
+func (p *path) isSuspected() bool { return p.race != nil || p.isRerouted }
 
 // Tick applies the timeouts.
 func (s *Selector) Tick(now time.Time) {
 	for _, p := range s.paths {
-		if p.forwarder != Direct {
+		if p.isRerouted {
 			s.probeRecovery(now, p)
 			if p.canStartRace(now) && p.hasForwarderLeft {
 				p.startRace(now, nil)
@@ -236,6 +294,7 @@ func (s *Selector) Tick(now time.Time) {
 
 // HandleProbeResult processes the outcome of a probe.
 func (s *Selector) HandleProbeResult(now time.Time, probe *Probe, isAnswered bool) {
+	s.budget.recordLatency(probe.GetAge(now))
 	switch p := s.pathsByOwner[probe.Owner]; {
 	case p == nil:
 	case probe == p.recovery.probe:
@@ -254,19 +313,22 @@ func (s *Selector) TakeEvents() []Event {
 
 func (s *Selector) startProbe(now time.Time, p *path, forwarder string) *Probe {
 	probe := &Probe{Owner: p.owner.Address, Forwarder: forwarder, IsPadded: p.padding.isEnabled, startedAt: now}
+	probe.IsPing = s.usesAggregators(p) && slices.Contains(s.aggregators, forwarder)
+	s.budget.addBytes(now, -probe.estimateBytes())
 	s.events = append(s.events, Event{Kind: StartProbe, Probe: probe})
 	return probe
 }
 
 // changePath selects the path of probe.
 func (s *Selector) changePath(now time.Time, p *path, probe *Probe) {
-	if p.forwarder == Direct {
-		p.recovery.start(now)
-	} else if probe.Forwarder == Direct {
+	isRerouted := probe.Forwarder != s.getDefaultForwarder(p)
+	if !isRerouted {
 		p.recovery.finish(now)
+	} else if !p.isRerouted {
+		p.recovery.start(now)
 	}
-	s.events = append(s.events, Event{Kind: PathChanged, Probe: probe, PreviousForwarder: p.forwarder})
-	p.forwarder, p.raceDelay = probe.Forwarder, 0
+	s.events = append(s.events, Event{Kind: PathChanged, Probe: probe, PreviousForwarder: s.getCurrentForwarder(p)})
+	p.forwarder, p.isRerouted, p.raceDelay = probe.Forwarder, isRerouted, 0
 	p.hasForwarderLeft = false
 	p.endRace(now)
 }

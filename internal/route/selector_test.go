@@ -33,6 +33,7 @@ type fixture struct {
 	dropsLargePackets bool
 
 	probeCount, changeCount int
+	probeBytes              float64
 }
 
 func newFixture(seed uint64, direct, forwarded outcome) *fixture {
@@ -65,6 +66,7 @@ func (f *fixture) advanceClock(duration time.Duration, isLate bool) {
 			switch event.Kind {
 			case StartProbe:
 				f.probeCount++
+				f.probeBytes += event.Probe.estimateBytes()
 				f.pending = append(f.pending, event.Probe)
 			case PathChanged:
 				f.changeCount++
@@ -212,4 +214,41 @@ func TestFormerOwnerForwardsIfNoOwnerCan(t *testing.T) {
 	require.Equal(t, "c1", f.GetForwarder(owner))
 	f.advanceClock(time.Minute, false)
 	require.Equal(t, 1, f.changeCount)
+}
+
+func TestProbeBudget(t *testing.T) {
+	const duration = time.Minute
+	for name, acknowledgedBytesPerSecond := range map[string]int64{"idle": 0, "busy": 16 << 10} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(0, silent, silent)
+			for range duration / time.Second {
+				f.RecordAcknowledgedBytes(f.now, acknowledgedBytesPerSecond)
+				for _, node := range f.nodes {
+					f.ReportLate(f.now, node.Address)
+				}
+				f.advanceClock(time.Second, true)
+			}
+			expected := duration.Seconds() * float64(minProbeBytesPerSecond+acknowledgedBytesPerSecond/acknowledgedBytesPerProbeByte)
+			require.Less(t, f.probeBytes, expected+2*idleBudgetBytes)
+			require.Greater(t, f.probeBytes, expected/2)
+		})
+	}
+}
+
+func TestSaturatedPath(t *testing.T) {
+	for name, gain := range map[string]float64{"narrow uplink": 1, "faster forwarder": minTrialGain} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(0, fast, fast)
+			f.ReportSaturated(f.now, owner, 1000)
+			f.advanceClock(2*time.Second, false)
+			require.NotEqual(t, Direct, f.GetForwarder(owner))
+			f.ReportSaturated(f.now, owner, gain*1000)
+			f.ReportSaturated(f.now, owner, gain*1000)
+			f.advanceClock(minTrialInterval/2, false)
+			require.Equal(t, gain < minTrialGain, f.GetForwarder(owner) == Direct)
+			f.advanceClock(minTrialInterval, false)
+			require.Equal(t, Direct, f.GetForwarder(owner))
+			require.Equal(t, 2, f.changeCount)
+		})
+	}
 }

@@ -136,7 +136,7 @@ func (c throttledConn) Write(data []byte) (writtenBytes int, _ error) {
 	return writtenBytes, nil
 }
 
-func TestKnownIssueWriteStaysOnSaturatedPath(t *testing.T) {
+func TestWriteLeavesSaturatedPath(t *testing.T) {
 	const bytesPerSecond, burstBytes, runCount, runPoints = 256 << 10, 32 << 10, 128, 1 << 14
 	t.Parallel()
 	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
@@ -151,25 +151,22 @@ func TestKnownIssueWriteStaysOnSaturatedPath(t *testing.T) {
 		}
 		return throttledConn{conn, rate.NewLimiter(bytesPerSecond, burstBytes)}, nil
 	}
-	// A forwarder can win a race by chance.
-	expectedfailure.RequireIntermittentFailure(t, 10, func(int) error {
-		producer, err := client.Connect(t.Context(), started.URL(), client.Options{DialContext: dial})
-		require.NoError(t, err)
-		defer producer.Close()
+	producer, err := client.Connect(t.Context(), started.URL(), client.Options{DialContext: dial})
+	require.NoError(t, err)
+	defer producer.Close()
 
-		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
-		defer cancel()
-		writer, random := producer.NewWriter(client.WriterOptions{}), makeRandom(t, 0)
-		for run := range int64(runCount) {
-			var points series.Points
-			for index := range int64(runPoints) {
-				points.Times, points.Values = append(points.Times, run*runPoints+index), append(points.Values, random.Float64())
-			}
-			_, err = writer.Write(ctx, client.Run{Stream: stream, Points: points})
-			require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	defer cancel()
+	writer, random := producer.NewWriter(client.WriterOptions{}), makeRandom(t, 0)
+	for run := range int64(runCount) {
+		var points series.Points
+		for index := range int64(runPoints) {
+			points.Times, points.Values = append(points.Times, run*runPoints+index), append(points.Values, random.Float64())
 		}
-		return writer.Flush(ctx)
-	}, "deadline exceeded")
+		_, err = writer.Write(ctx, client.Run{Stream: stream, Points: points})
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Flush(ctx))
 }
 
 // queuedLink counts the bytes that a client sends, and delays each of its reads by delayNanoseconds, as a full queue does.
@@ -199,7 +196,7 @@ func (c queuedConn) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func TestKnownIssueProbesFillNarrowLink(t *testing.T) {
+func TestProbesDoNotFillNarrowLink(t *testing.T) {
 	const linkBytesPerSecond, measuredSeconds = 64_000 / 8, 6
 	t.Parallel()
 	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
@@ -219,21 +216,16 @@ func TestKnownIssueProbesFillNarrowLink(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	// A lack of CPU time slows the probes down.
-	expectedfailure.RequireIntermittentFailure(t, 10, func(int) error {
-		link.delayNanoseconds.Store(0)
-		writeFrame(0)
-		require.NoError(t, writer.Flush(t.Context()))
+	writeFrame(0)
+	require.NoError(t, writer.Flush(t.Context()))
 
-		link.sentBytes.Store(0)
-		link.delayNanoseconds.Store(int64(time.Second))
-		for second := range int64(measuredSeconds) {
-			writeFrame(second + 1)
-			time.Sleep(time.Second)
-		}
-		if bytesPerSecond := link.sentBytes.Load() / measuredSeconds; bytesPerSecond >= linkBytesPerSecond {
-			return fmt.Errorf("the client sends %d bytes/s, which sustains the queue of a link of %d bytes/s", bytesPerSecond, linkBytesPerSecond)
-		}
-		return nil
-	}, "sustains the queue")
+	link.sentBytes.Store(0)
+	link.delayNanoseconds.Store(int64(time.Second))
+	for second := range int64(measuredSeconds) {
+		writeFrame(second + 1)
+		time.Sleep(time.Second)
+	}
+	bytesPerSecond := link.sentBytes.Load() / measuredSeconds
+	t.Logf("bytesPerSecond=%d", bytesPerSecond)
+	require.Less(t, bytesPerSecond, int64(linkBytesPerSecond), "the client sustains the queue of its link")
 }

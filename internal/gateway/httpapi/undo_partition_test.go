@@ -14,7 +14,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // silentConn receives nothing once isSilent returns true, not even the end of the connection.
@@ -40,7 +39,7 @@ func (c *silentConn) Close() error {
 	return c.Conn.Close()
 }
 
-func TestKnownIssueUndoWaitsOnSilentPath(t *testing.T) {
+func TestUndoLeavesSilentPath(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 3})
 	var silentAddress atomic.Value
 	connection, err := client.Connect(t.Context(), s.cluster.URL(), client.Options{
@@ -55,14 +54,12 @@ func TestKnownIssueUndoWaitsOnSilentPath(t *testing.T) {
 	require.NotEmpty(t, owners)
 	silentAddress.Store(owners[0].Address)
 
-	expectedfailure.RequireIntermittentFailure(t, 3, func(int) error {
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		var calls sync.WaitGroup
-		for range 24 { // Each call starts at a random node. Any reply ends it.
-			calls.Go(func() { _ = connection.UndoDeletions(ctx, nil) })
-		}
-		calls.Wait()
-		return ctx.Err()
-	}, "deadline exceeded")
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	for range 24 { // Each call starts at a random node. Any reply ends it.
+		calls.Go(func() { _ = connection.UndoDeletions(ctx, nil) })
+	}
+	calls.Wait()
+	require.NoError(t, ctx.Err())
 }

@@ -45,6 +45,9 @@ func (m *multiplexer) Do(request *http.Request) (*http.Response, error) {
 	if err != nil && request.Context().Err() == nil && conn.InFlight() == 0 {
 		_ = conn.Close() // Err does not report a connection that is open but refuses every request.
 	}
+	if err == nil {
+		m.dialer.reportMismatch(request.URL.Host, response)
+	}
 	return response, err
 }
 

@@ -47,7 +47,7 @@ func NewClient[T any](dialer *Dialer, address string, construct func(connect.HTT
 	return construct(dialer, dialer.URL(address), clientOptions...)
 }
 
-// NewMultiplexedClient is NewClient for calls that are often canceled, such as hedged ones.
+// NewMultiplexedClient is NewClient for calls that are often canceled, such as hedged ones, or that only failed keepalives may end.
 // They share a connection, so a large response or a lost packet delays all of them.
 func NewMultiplexedClient[T any](dialer *Dialer, address string, construct func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
 	return construct(dialer.multiplexer, dialer.URL(address), clientOptions...)

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -27,9 +26,6 @@ const (
 	upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"
 	upgradeTimeout  = 2 * time.Second
 )
-
-// ErrUnknownPath is the cause of a failed dial if the server predates the stream.
-var ErrUnknownPath = errors.New("the server has no stream at this path")
 
 // DialFramed opens the framed stream at path. The connection closes when ctx ends.
 func (d *Dialer) DialFramed(ctx context.Context, address, path string) (*Conn, error) {
@@ -90,9 +86,6 @@ func (d *Dialer) upgrade(ctx context.Context, conn net.Conn, address, path strin
 			code = series.CodeForbidden
 		}
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		if response.StatusCode == http.StatusNotFound {
-			return nil, series.Errorf(code, "%s: %w", response.Status, ErrUnknownPath)
-		}
 		return nil, series.Errorf(code, "%s: %s", response.Status, body)
 	}
 	_ = conn.SetDeadline(time.Time{})
