@@ -20,6 +20,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Framed TCP streams for the write path](decisions/framed-streams.md)
 - [A client routes around a faulty path](decisions/forwarding.md)
 - [Small producers write through an aggregator](decisions/aggregation.md)
+- [One selector chooses every path](decisions/one-path-selector.md)
 - [Small writes wait and share messages](decisions/request-pacing.md)
 - [Single frames: fewer messages or lower latency, but not both](decisions/single-frames.md)
 - [The latency of `fleet` is thread wake-ups](decisions/write-path-wakeups.md)
