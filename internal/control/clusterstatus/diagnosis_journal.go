@@ -107,7 +107,7 @@ func (o *observation) diagnoseSeals(problems *problemList) {
 	}
 }
 
-// findSealBlocker reports a seal that has neither a majority of voting replicas nor all replicas.
+// findSealBlocker reports a seal that has neither enough voting replicas nor all replicas.
 func (o *observation) findSealBlocker(journal *cluster.Journal) (_ sealBlocker, isBlocked bool) {
 	if journal.State != cluster.Sealing {
 		return sealBlocker{}, false
@@ -124,7 +124,7 @@ func (o *observation) findSealBlocker(journal *cluster.Journal) (_ sealBlocker, 
 			}
 		}
 	}
-	missingVoteCount := cluster.Majority(len(members)) - (len(members) - len(unreachable) - len(abstaining))
+	missingVoteCount := cluster.IntersectingQuorum(len(members)) - (len(members) - len(unreachable) - len(abstaining))
 	if len(unreachable) == 0 || len(abstaining) == 0 || missingVoteCount <= 0 {
 		return sealBlocker{}, false
 	}

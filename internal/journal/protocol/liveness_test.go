@@ -70,6 +70,19 @@ func TestStatusNeedsAMajorityWithAnOpinion(t *testing.T) {
 	}
 }
 
+func TestWriterThatHalfOfSixDoNotHearHasFailed(t *testing.T) {
+	alive, failed := &pb.WatchWritersResponse{Alive: []uint64{1}}, &pb.WatchWritersResponse{Failed: []uint64{1}}
+	for expected, reports := range map[WriterStatus][]*pb.WatchWritersResponse{
+		Alive:     {alive, alive, alive, alive, failed, failed},
+		Failed:    {failed, failed, failed, {}, nil, nil},
+		Undecided: {alive, alive, alive, failed, failed, nil},
+	} {
+		if actual := ClassifyWriters(reports)[1]; actual != expected {
+			t.Errorf("reports=%v give the status %d, expected %d", reports, actual, expected)
+		}
+	}
+}
+
 func TestSilenceTimeoutRisesOnlyWhileSeveralWritersAreLate(t *testing.T) {
 	now, open := time.Unix(1, 0), []cluster.JournalID{1, 2}
 	liveness := NewLiveness(now)

@@ -24,7 +24,7 @@ type Seal struct {
 // DecideSeal computes the end of a journal from the replies of its sealed
 // replicas, indexed by member, with nil for no reply. The end includes every
 // acknowledged record, because the replies include a replica that acknowledged
-// it and has not forgotten it.
+// it and has not forgotten it: the voters intersect every majority, or every member has replied.
 func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 	var replyCount, voterCount, lostCount int
 	var seal Seal
@@ -49,7 +49,7 @@ func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 	if lostCount >= majority {
 		return Seal{}, ErrPossibleLoss
 	}
-	if voterCount < majority && replyCount < len(replies) {
+	if replyCount < majority || (voterCount < cluster.IntersectingQuorum(len(replies)) && replyCount < len(replies)) {
 		return Seal{}, fmt.Errorf("%w: %d of %d replicas replied, and %d of them abstain after a restart",
 			ErrNoSealQuorum, replyCount, len(replies), replyCount-voterCount)
 	}

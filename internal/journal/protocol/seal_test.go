@@ -26,17 +26,21 @@ func TestDecideSeal(t *testing.T) {
 		tailCount int
 		err       error
 	}{
-		"a majority decides without the rest":        {replies: replies{makeVote(2, 3), nil, makeVote(1)}, end: 3, tailCount: 1},
-		"a gap below a commit index does not count":  {replies: replies{makeVote(0, 1), makeVote(5, 6), nil}, end: 6, tailCount: 1},
-		"the union ends at its first gap":            {replies: replies{makeVote(0, 1, 5), makeVote(0, 2, 3), nil}, end: 3, tailCount: 3},
-		"a record on a majority is not copied":       {replies: replies{makeVote(0, 1), makeVote(0, 1, 2), nil}, end: 2, tailCount: 1},
-		"two copies of five are too few":             {replies: replies{makeVote(0, 1), makeVote(0, 1), makeVote(0), nil, nil}, end: 1, tailCount: 1},
-		"all replicas decide though they abstain":    {replies: replies{restarted, restarted, replaced}, end: 4},
-		"three voters of five decide":                {replies: replies{makeVote(1), makeVote(1), restarted, nil, makeVote(1)}, end: 4},
-		"one reply is no quorum":                     {replies: replies{makeVote(1), nil, nil}, err: ErrNoSealQuorum},
-		"an abstention is no vote":                   {replies: replies{makeVote(1), restarted, nil}, err: ErrNoSealQuorum},
-		"two voters and two abstentions of five":     {replies: replies{makeVote(1), makeVote(1), restarted, restarted, nil}, err: ErrNoSealQuorum},
-		"a majority of new disks needs the operator": {replies: replies{replaced, replaced, makeVote(1)}, err: ErrPossibleLoss},
+		"a majority decides without the rest":          {replies: replies{makeVote(2, 3), nil, makeVote(1)}, end: 3, tailCount: 1},
+		"a gap below a commit index does not count":    {replies: replies{makeVote(0, 1), makeVote(5, 6), nil}, end: 6, tailCount: 1},
+		"the union ends at its first gap":              {replies: replies{makeVote(0, 1, 5), makeVote(0, 2, 3), nil}, end: 3, tailCount: 3},
+		"a record on a majority is not copied":         {replies: replies{makeVote(0, 1), makeVote(0, 1, 2), nil}, end: 2, tailCount: 1},
+		"two copies of five are too few":               {replies: replies{makeVote(0, 1), makeVote(0, 1), makeVote(0), nil, nil}, end: 1, tailCount: 1},
+		"all replicas decide though they abstain":      {replies: replies{restarted, restarted, replaced}, end: 4},
+		"three voters of five decide":                  {replies: replies{makeVote(1), makeVote(1), restarted, nil, makeVote(1)}, end: 4},
+		"three voters and an abstention of six decide": {replies: replies{makeVote(4), makeVote(4, 5), restarted, nil, makeVote(1), nil}, end: 5, tailCount: 1},
+		"three new disks of six lose nothing":          {replies: replies{makeVote(1), makeVote(1), makeVote(1), replaced, replaced, replaced}, end: 1},
+		"three replies of six are no quorum":           {replies: replies{makeVote(1), makeVote(1), makeVote(1), nil, nil, nil}, err: ErrNoSealQuorum},
+		"two voters of six are too few":                {replies: replies{makeVote(1), makeVote(1), restarted, restarted, restarted, nil}, err: ErrNoSealQuorum},
+		"one reply is no quorum":                       {replies: replies{makeVote(1), nil, nil}, err: ErrNoSealQuorum},
+		"an abstention is no vote":                     {replies: replies{makeVote(1), restarted, nil}, err: ErrNoSealQuorum},
+		"two voters and two abstentions of five":       {replies: replies{makeVote(1), makeVote(1), restarted, restarted, nil}, err: ErrNoSealQuorum},
+		"a majority of new disks needs the operator":   {replies: replies{replaced, replaced, makeVote(1)}, err: ErrPossibleLoss},
 	} {
 		if seal, err := DecideSeal(test.replies); !errors.Is(err, test.err) || seal.End != test.end || len(seal.Tail) != test.tailCount {
 			t.Errorf("%s: seal=%v err=%v, expected End=%d with %d tail records and err=%v", name, seal, err, test.end, test.tailCount, test.err)

@@ -10,11 +10,11 @@ type WriterStatus int
 
 // The statuses.
 const (
-	// Undecided means that no majority has the same opinion.
+	// Undecided means that too few members have the same opinion.
 	Undecided WriterStatus = iota
 	// Alive means that a majority hears the writer.
 	Alive
-	// Failed means that a majority does not hear the writer.
+	// Failed means that too many members do not hear the writer for it to commit.
 	Failed
 )
 
@@ -30,15 +30,14 @@ func ClassifyWriters(reports []*pb.WatchWritersResponse) map[cluster.JournalID]W
 			failedCounts[id]++
 		}
 	}
-	majority := cluster.Majority(len(reports))
 	statuses := map[cluster.JournalID]WriterStatus{}
 	for id, aliveCount := range aliveCounts {
-		if aliveCount >= majority {
+		if aliveCount >= cluster.Majority(len(reports)) {
 			statuses[cluster.JournalID(id)] = Alive
 		}
 	}
 	for id, failedCount := range failedCounts {
-		if failedCount >= majority {
+		if failedCount >= cluster.IntersectingQuorum(len(reports)) {
 			statuses[cluster.JournalID(id)] = Failed
 		}
 	}
