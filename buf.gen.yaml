@@ -41,6 +41,7 @@ plugins:
       - phasordb.v1.SegmentIndex
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
+      - phasordb.v1.StoreListRecord
       - phasordb.v1.QuarantineRecord
       - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord
@@ -73,6 +74,7 @@ plugins:
       - phasordb.v1.SegmentIndex
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
+      - phasordb.v1.StoreListRecord
       - phasordb.v1.QuarantineRecord
       - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord

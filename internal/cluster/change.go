@@ -21,12 +21,14 @@ type Step struct {
 	Guards        []*Journal
 	ReplicaGuards []*Replica
 	SettingsGuard *Settings
+	StoresGuard   *StoreList
 	// Exactly one of the following is set.
 	Range            *Range
 	Journal          *Journal
 	DeleteJournal    *Journal
 	Replica          *Replica
 	Settings         *Settings
+	Stores           *StoreList
 	Quarantine       *Quarantine
 	DeleteQuarantine *Quarantine
 	Snapshot         *Snapshot

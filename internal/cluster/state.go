@@ -92,6 +92,7 @@ type State struct {
 	FormatVersion FormatVersion
 	Upgrade       Upgrade
 	Settings      Settings
+	Stores        StoreList
 	Ranges        []*Range
 	Journals      map[JournalID]*Journal
 	Replicas      map[ReplicaID]*Replica

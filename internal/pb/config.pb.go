@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StoreState int32
+
+const (
+	StoreState_STORE_STATE_SYNCHRONIZED StoreState = 0
+	StoreState_STORE_STATE_JOINING      StoreState = 1
+	StoreState_STORE_STATE_ABSENT       StoreState = 2
+)
+
+// Enum value maps for StoreState.
+var (
+	StoreState_name = map[int32]string{
+		0: "STORE_STATE_SYNCHRONIZED",
+		1: "STORE_STATE_JOINING",
+		2: "STORE_STATE_ABSENT",
+	}
+	StoreState_value = map[string]int32{
+		"STORE_STATE_SYNCHRONIZED": 0,
+		"STORE_STATE_JOINING":      1,
+		"STORE_STATE_ABSENT":       2,
+	}
+)
+
+func (x StoreState) Enum() *StoreState {
+	p := new(StoreState)
+	*p = x
+	return p
+}
+
+func (x StoreState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreState) Descriptor() protoreflect.EnumDescriptor {
+	return file_phasordb_v1_config_proto_enumTypes[0].Descriptor()
+}
+
+func (StoreState) Type() protoreflect.EnumType {
+	return &file_phasordb_v1_config_proto_enumTypes[0]
+}
+
+func (x StoreState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreState.Descriptor instead.
+func (StoreState) EnumDescriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{0}
+}
+
 type JournalState int32
 
 const (
@@ -54,11 +103,11 @@ func (x JournalState) String() string {
 }
 
 func (JournalState) Descriptor() protoreflect.EnumDescriptor {
-	return file_phasordb_v1_config_proto_enumTypes[0].Descriptor()
+	return file_phasordb_v1_config_proto_enumTypes[1].Descriptor()
 }
 
 func (JournalState) Type() protoreflect.EnumType {
-	return &file_phasordb_v1_config_proto_enumTypes[0]
+	return &file_phasordb_v1_config_proto_enumTypes[1]
 }
 
 func (x JournalState) Number() protoreflect.EnumNumber {
@@ -67,7 +116,7 @@ func (x JournalState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JournalState.Descriptor instead.
 func (JournalState) EnumDescriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{0}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{1}
 }
 
 // Key "cluster". Only a restore, a migration, a finalization or its hold changes it.
@@ -234,6 +283,143 @@ func (x *SettingsRecord) GetFormerNames() []byte {
 	return nil
 }
 
+// Key "object-stores". It is absent while the generation has had only one object store. Format version 5.
+type StoreListRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JoinCount     uint64                 `protobuf:"varint,1,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"` // The number of times that a store has begun to join.
+	Stores        []*StoreRecord         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`                         // In the order of their names.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreListRecord) Reset() {
+	*x = StoreListRecord{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreListRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreListRecord) ProtoMessage() {}
+
+func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreListRecord.ProtoReflect.Descriptor instead.
+func (*StoreListRecord) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreListRecord) GetJoinCount() uint64 {
+	if x != nil {
+		return x.JoinCount
+	}
+	return 0
+}
+
+func (x *StoreListRecord) GetStores() []*StoreRecord {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+type StoreRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State            StoreState             `protobuf:"varint,2,opt,name=state,proto3,enum=phasordb.v1.StoreState" json:"state,omitempty"`
+	JoinNumber       uint64                 `protobuf:"varint,3,opt,name=join_number,json=joinNumber,proto3" json:"join_number,omitempty"`                     // The join_count with which the store last began to join.
+	CopiedRangeCount uint32                 `protobuf:"varint,4,opt,name=copied_range_count,json=copiedRangeCount,proto3" json:"copied_range_count,omitempty"` // A joining store has all objects of the ranges below this index.
+	CopiedBytes      uint64                 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	Reason           string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"` // Why an absent store has left, or cannot join.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StoreRecord) Reset() {
+	*x = StoreRecord{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRecord) ProtoMessage() {}
+
+func (x *StoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
+func (*StoreRecord) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreRecord) GetState() StoreState {
+	if x != nil {
+		return x.State
+	}
+	return StoreState_STORE_STATE_SYNCHRONIZED
+}
+
+func (x *StoreRecord) GetJoinNumber() uint64 {
+	if x != nil {
+		return x.JoinNumber
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetCopiedRangeCount() uint32 {
+	if x != nil {
+		return x.CopiedRangeCount
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Key "range/INDEX". An absent key is a range that never had an owner.
 type RangeRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -250,7 +436,7 @@ type RangeRecord struct {
 
 func (x *RangeRecord) Reset() {
 	*x = RangeRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[2]
+	mi := &file_phasordb_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +448,7 @@ func (x *RangeRecord) String() string {
 func (*RangeRecord) ProtoMessage() {}
 
 func (x *RangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[2]
+	mi := &file_phasordb_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +461,7 @@ func (x *RangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecord.ProtoReflect.Descriptor instead.
 func (*RangeRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeRecord) GetEpoch() uint64 {
@@ -346,7 +532,7 @@ type MarkTable struct {
 
 func (x *MarkTable) Reset() {
 	*x = MarkTable{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	mi := &file_phasordb_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +544,7 @@ func (x *MarkTable) String() string {
 func (*MarkTable) ProtoMessage() {}
 
 func (x *MarkTable) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	mi := &file_phasordb_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +557,7 @@ func (x *MarkTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkTable.ProtoReflect.Descriptor instead.
 func (*MarkTable) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarkTable) GetProducers() []uint64 {
@@ -435,7 +621,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[4]
+	mi := &file_phasordb_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +633,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[4]
+	mi := &file_phasordb_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +646,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Slice) GetJournal() uint64 {
@@ -500,7 +686,7 @@ type JournalRecord struct {
 
 func (x *JournalRecord) Reset() {
 	*x = JournalRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[5]
+	mi := &file_phasordb_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +698,7 @@ func (x *JournalRecord) String() string {
 func (*JournalRecord) ProtoMessage() {}
 
 func (x *JournalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[5]
+	mi := &file_phasordb_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +711,7 @@ func (x *JournalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRecord.ProtoReflect.Descriptor instead.
 func (*JournalRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JournalRecord) GetNode() string {
@@ -602,7 +788,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[6]
+	mi := &file_phasordb_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +800,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[6]
+	mi := &file_phasordb_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +813,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaRecord) GetGroup() string {
@@ -719,7 +905,7 @@ type CandidateRecord struct {
 
 func (x *CandidateRecord) Reset() {
 	*x = CandidateRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[7]
+	mi := &file_phasordb_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +917,7 @@ func (x *CandidateRecord) String() string {
 func (*CandidateRecord) ProtoMessage() {}
 
 func (x *CandidateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[7]
+	mi := &file_phasordb_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +930,7 @@ func (x *CandidateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidateRecord.ProtoReflect.Descriptor instead.
 func (*CandidateRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CandidateRecord) GetAddress() string {
@@ -783,7 +969,7 @@ type QuarantineRecord struct {
 
 func (x *QuarantineRecord) Reset() {
 	*x = QuarantineRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[8]
+	mi := &file_phasordb_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +981,7 @@ func (x *QuarantineRecord) String() string {
 func (*QuarantineRecord) ProtoMessage() {}
 
 func (x *QuarantineRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[8]
+	mi := &file_phasordb_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +994,7 @@ func (x *QuarantineRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineRecord.ProtoReflect.Descriptor instead.
 func (*QuarantineRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuarantineRecord) GetHost() string {
@@ -865,7 +1051,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[9]
+	mi := &file_phasordb_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1063,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[9]
+	mi := &file_phasordb_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1076,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -937,7 +1123,19 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +
 	"undoPeriod\x12!\n" +
-	"\fformer_names\x18\x03 \x01(\fR\vformerNames\"\xe1\x01\n" +
+	"\fformer_names\x18\x03 \x01(\fR\vformerNames\"b\n" +
+	"\x0fStoreListRecord\x12\x1d\n" +
+	"\n" +
+	"join_count\x18\x01 \x01(\x04R\tjoinCount\x120\n" +
+	"\x06stores\x18\x02 \x03(\v2\x18.phasordb.v1.StoreRecordR\x06stores\"\xda\x01\n" +
+	"\vStoreRecord\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.phasordb.v1.StoreStateR\x05state\x12\x1f\n" +
+	"\vjoin_number\x18\x03 \x01(\x04R\n" +
+	"joinNumber\x12,\n" +
+	"\x12copied_range_count\x18\x04 \x01(\rR\x10copiedRangeCount\x12!\n" +
+	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xe1\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -998,6 +1196,11 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.phasordb.v1.SnapshotR\bsnapshot\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12\x18\n" +
 	"\acreator\x18\x03 \x01(\x06R\acreator*[\n" +
+	"\n" +
+	"StoreState\x12\x1c\n" +
+	"\x18STORE_STATE_SYNCHRONIZED\x10\x00\x12\x17\n" +
+	"\x13STORE_STATE_JOINING\x10\x01\x12\x16\n" +
+	"\x12STORE_STATE_ABSENT\x10\x02*[\n" +
 	"\fJournalState\x12\x16\n" +
 	"\x12JOURNAL_STATE_OPEN\x10\x00\x12\x19\n" +
 	"\x15JOURNAL_STATE_SEALING\x10\x01\x12\x18\n" +
@@ -1015,33 +1218,38 @@ func file_phasordb_v1_config_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_config_proto_rawDescData
 }
 
-var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_phasordb_v1_config_proto_goTypes = []any{
-	(JournalState)(0),        // 0: phasordb.v1.JournalState
-	(*ClusterConfig)(nil),    // 1: phasordb.v1.ClusterConfig
-	(*SettingsRecord)(nil),   // 2: phasordb.v1.SettingsRecord
-	(*RangeRecord)(nil),      // 3: phasordb.v1.RangeRecord
-	(*MarkTable)(nil),        // 4: phasordb.v1.MarkTable
-	(*Slice)(nil),            // 5: phasordb.v1.Slice
-	(*JournalRecord)(nil),    // 6: phasordb.v1.JournalRecord
-	(*ReplicaRecord)(nil),    // 7: phasordb.v1.ReplicaRecord
-	(*CandidateRecord)(nil),  // 8: phasordb.v1.CandidateRecord
-	(*QuarantineRecord)(nil), // 9: phasordb.v1.QuarantineRecord
-	(*SnapshotRecord)(nil),   // 10: phasordb.v1.SnapshotRecord
-	(*ProgramVersion)(nil),   // 11: phasordb.v1.ProgramVersion
-	(*Snapshot)(nil),         // 12: phasordb.v1.Snapshot
+	(StoreState)(0),          // 0: phasordb.v1.StoreState
+	(JournalState)(0),        // 1: phasordb.v1.JournalState
+	(*ClusterConfig)(nil),    // 2: phasordb.v1.ClusterConfig
+	(*SettingsRecord)(nil),   // 3: phasordb.v1.SettingsRecord
+	(*StoreListRecord)(nil),  // 4: phasordb.v1.StoreListRecord
+	(*StoreRecord)(nil),      // 5: phasordb.v1.StoreRecord
+	(*RangeRecord)(nil),      // 6: phasordb.v1.RangeRecord
+	(*MarkTable)(nil),        // 7: phasordb.v1.MarkTable
+	(*Slice)(nil),            // 8: phasordb.v1.Slice
+	(*JournalRecord)(nil),    // 9: phasordb.v1.JournalRecord
+	(*ReplicaRecord)(nil),    // 10: phasordb.v1.ReplicaRecord
+	(*CandidateRecord)(nil),  // 11: phasordb.v1.CandidateRecord
+	(*QuarantineRecord)(nil), // 12: phasordb.v1.QuarantineRecord
+	(*SnapshotRecord)(nil),   // 13: phasordb.v1.SnapshotRecord
+	(*ProgramVersion)(nil),   // 14: phasordb.v1.ProgramVersion
+	(*Snapshot)(nil),         // 15: phasordb.v1.Snapshot
 }
 var file_phasordb_v1_config_proto_depIdxs = []int32{
-	5,  // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
-	0,  // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
-	11, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
-	12, // 3: phasordb.v1.SnapshotRecord.snapshot:type_name -> phasordb.v1.Snapshot
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	5,  // 0: phasordb.v1.StoreListRecord.stores:type_name -> phasordb.v1.StoreRecord
+	0,  // 1: phasordb.v1.StoreRecord.state:type_name -> phasordb.v1.StoreState
+	8,  // 2: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
+	1,  // 3: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
+	14, // 4: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
+	15, // 5: phasordb.v1.SnapshotRecord.snapshot:type_name -> phasordb.v1.Snapshot
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_config_proto_init() }
@@ -1056,8 +1264,8 @@ func file_phasordb_v1_config_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_config_proto_rawDesc), len(file_phasordb_v1_config_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   10,
+			NumEnums:      2,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,3 +29,6 @@ func (m *QuarantineRecord) GetUnknownFields() string { return string(m.unknownFi
 
 // GetUnknownFields is as for ClusterConfig.
 func (m *SnapshotRecord) GetUnknownFields() string { return string(m.unknownFields) }
+
+// GetUnknownFields is as for ClusterConfig.
+func (m *StoreListRecord) GetUnknownFields() string { return string(m.unknownFields) }

@@ -91,6 +91,9 @@ func (b *batch) addGuards(step cluster.Step) {
 	if step.SettingsGuard != nil {
 		b.requireRevision(settingsKey, step.SettingsGuard.Revision)
 	}
+	if step.StoresGuard != nil {
+		b.requireRevision(storesKey, step.StoresGuard.Revision)
+	}
 }
 
 func (b *batch) addOperation(operation etcd.Operation, expectedRevision int64) {
@@ -136,6 +139,8 @@ func encodeStep(step cluster.Step) (operation etcd.Operation, expectedRevision i
 		return etcd.Operation{Kind: etcd.Delete, Key: journalKey(step.DeleteJournal.ID)}, step.DeleteJournal.Revision
 	case step.Settings != nil:
 		return makePut(settingsKey, encodeSettings(step.Settings)), step.Settings.Revision
+	case step.Stores != nil:
+		return makePut(storesKey, encodeStores(step.Stores)), step.Stores.Revision
 	case step.Quarantine != nil:
 		return makePut(quarantinePrefix+step.Quarantine.Node, encodeQuarantine(step.Quarantine)), step.Quarantine.Revision
 	case step.DeleteQuarantine != nil:

@@ -105,7 +105,8 @@ func continuesHistory(state, earlier *cluster.State) bool {
 	isReverted := func(revision, earlierRevision int64) bool {
 		return revision <= earlier.Revision && revision != earlierRevision
 	}
-	if state.CheckSucceeds(earlier) != nil || isReverted(state.Settings.Revision, earlier.Settings.Revision) {
+	if state.CheckSucceeds(earlier) != nil || isReverted(state.Settings.Revision, earlier.Settings.Revision) ||
+		isReverted(state.Stores.Revision, earlier.Stores.Revision) {
 		return false
 	}
 	for index, r := range state.Ranges {

@@ -137,7 +137,7 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 }
 
 func isUnknownKey(key string) bool {
-	return key != clusterKey && key != settingsKey && !strings.HasPrefix(key, writerPrefix) && !strings.HasPrefix(key, savedPrefix) &&
+	return key != clusterKey && key != settingsKey && key != storesKey && !strings.HasPrefix(key, writerPrefix) && !strings.HasPrefix(key, savedPrefix) &&
 		!strings.HasPrefix(key, quarantinePrefix) && !strings.HasPrefix(key, snapshotPrefix) &&
 		!isRangeKey(key) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
 }
@@ -181,6 +181,8 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		err = applyReplica(state, entry)
 	case key == settingsKey:
 		err = applySettings(state, entry)
+	case key == storesKey:
+		err = applyStores(state, entry)
 	case key == clusterKey:
 		err = applyClusterConfig(state, entry)
 	}
