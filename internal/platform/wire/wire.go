@@ -86,6 +86,9 @@ func (d *Decoder) Finish() error {
 	return d.err
 }
 
+// GetError returns the first error, for a caller that leaves bytes unread.
+func (d *Decoder) GetError() error { return d.err }
+
 // HasMore reports whether any byte is unread.
 func (d *Decoder) HasMore() bool { return len(d.data) > 0 }
 

@@ -96,6 +96,7 @@ func (s *Service) Start(ctx context.Context) {
 func (s *Service) StartForJournal(ctx context.Context, owner Owner) {
 	s.Scheduler.Go(func() { s.runExpiryClock(ctx, owner.GetJournal()) })
 	s.Scheduler.Go(func() { s.runSecondCopies(ctx, owner.GetJournal()) })
+	s.Scheduler.Go(func() { s.runIndexing(ctx, owner.GetJournal()) })
 	s.Scheduler.Go(func() { s.runGarbageCollector(ctx, owner) })
 	s.Scheduler.Go(func() { s.Snapshots.DeleteAbandoned(ctx, owner.GetJournal().ID) })
 }

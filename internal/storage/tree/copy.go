@@ -116,7 +116,7 @@ func (f *flush) copyTrees(ranges []rangeCopy, interval series.Interval) error {
 	}
 	return f.store.Executor.ForEach(len(copies), maxConcurrentStreams, func(index int) error {
 		tops, err := copies[index].copyEntries(copies[index].stream.Tops)
-		copies[index].stream.Tops = unwrapDrafts(tops)
+		copies[index].stream.Tops, copies[index].stream.Latest = unwrapDrafts(tops), treeformat.LatestPoint{}
 		return err
 	})
 }
@@ -131,7 +131,7 @@ func (f *flush) writeCopiedRoot(copied rangeCopy) []byte {
 		{treeformat.EncodeMetadata(copied.metadata), location, &copied.root.Metadata},
 	})
 	copied.root.CatalogCopy = treeformat.Pointer{} // It belongs to the original's catalog.
-	copied.root.Marks = treeformat.Pointer{}
+	copied.root.Marks, copied.root.IsIndexed = treeformat.Pointer{}, false
 	return copied.root.Encode()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -60,13 +61,14 @@ func sumHeldBytes(drafts []draft) (heldBytes int) {
 
 // draftWriter stores the drafts of one stream.
 type draftWriter struct {
-	uploader   *uploader
-	rangeIndex uint32
-	stream     series.StreamID
+	uploader    *uploader
+	rangeIndex  uint32
+	stream      series.StreamID
+	writesIndex bool
 }
 
 func (f *flush) newDraftWriter(update *RangeUpdate, id series.StreamID) draftWriter {
-	return draftWriter{uploader: f.uploader, rangeIndex: update.Range, stream: id}
+	return draftWriter{uploader: f.uploader, rangeIndex: update.Range, stream: id, writesIndex: update.WritesIndex}
 }
 
 // writeSubtrees writes subtrees, of which the first is the tallest. Of a node
@@ -74,15 +76,18 @@ func (f *flush) newDraftWriter(update *RangeUpdate, id series.StreamID) draftWri
 func (w draftWriter) writeSubtrees(subtrees []draft, edgeHeight uint8) {
 	// Children are written before their parents, and siblings next to each other.
 	for height := range subtrees[0].Height + 1 {
-		var blobs []newBlob
-		for index := range subtrees {
-			isEdge := subtrees[index].Height == height && height > 0 && height <= edgeHeight
-			if !isEdge {
-				blobs = w.appendBlobs(blobs, &subtrees[index], height)
-			}
-		}
-		w.uploader.writeBlobs(longLived, blobs)
+		w.uploader.writeBlobs(w.uploader.layout.getLifetime(height), w.appendLevel(nil, subtrees, height, edgeHeight))
 	}
+}
+
+// appendLevel appends what writeSubtrees writes of one height.
+func (w draftWriter) appendLevel(blobs []newBlob, subtrees []draft, height, edgeHeight uint8) []newBlob {
+	for index := range subtrees {
+		if isEdge := subtrees[index].Height == height && height > 0 && height <= edgeHeight; !isEdge {
+			blobs = w.appendBlobs(blobs, &subtrees[index], height)
+		}
+	}
+	return blobs
 }
 
 // appendBlobs appends the unwritten drafts of one height in subtree. Their children must be written.
@@ -96,12 +101,17 @@ func (w draftWriter) appendBlobs(blobs []newBlob, subtree *draft, height uint8) 
 		}
 		return blobs
 	}
-	data := subtree.block
-	if height > 0 {
+	data, shape := subtree.block, &w.uploader.store.Shape
+	if height == 0 && w.writesIndex {
+		subtree.Sections = computeLeafSections(shape, treeread.Part{Entry: &subtree.Entry, Block: data})
+	} else if height > 0 {
 		children := unwrapDrafts(subtree.children)
 		data = treeformat.AppendNode(make([]byte, 0, 56*len(children)), children)
 		if height == 1 {
 			subtree.LeafSpans = treeformat.ComputeLeafSpans(children)
+		}
+		if w.writesIndex {
+			subtree.Sections = computeNodeSections(shape, &subtree.Entry, children)
 		}
 	}
 	subtree.block, subtree.children, subtree.heldBytes = nil, nil, 0

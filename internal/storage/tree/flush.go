@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,10 +56,14 @@ type RangeUpdate struct {
 	Undone DeletionSet
 	// EncodeMarks is nil if the marks of Root stay valid.
 	EncodeMarks MarkEncoder
+	// WritesIndex adds sections and latest points to what the update rewrites. It needs format version 5.
+	WritesIndex bool
 	Maintenance
 
 	// version is that of the new root, or 0 if the update does not raise it.
 	version treeformat.Version
+	// indexedNodeLimit is the share of each stream in maxIndexedNodes.
+	indexedNodeLimit int
 	// isDamaged has the blobs of DropsDamage. losesHistory reports that it is unknown which streams the repair changes.
 	isDamaged    map[treeformat.Pointer]bool
 	losesHistory bool
@@ -84,6 +89,8 @@ type Maintenance struct {
 	Relocation *treewalk.Relocation
 	// AddsSecondCopies rewrites a catalog or a metadata list that has one copy.
 	AddsSecondCopies bool
+	// AddsIndex rewrites a bounded number of the nodes that were written without WritesIndex, which it requires. It moves no leaf.
+	AddsIndex bool
 	// DropsDamage, if not nil, is the result of VerifyRange for this or an earlier root of the range.
 	// The flush gives up what remains of its damaged blobs. The update must have no deltas.
 	DropsDamage *treewalk.Verification
@@ -113,16 +120,17 @@ type FlushHooks struct {
 
 // flush is the state that the ranges of one Flush call share.
 type flush struct {
-	store        *Store
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	updates      []RangeUpdate
-	hooks        FlushHooks
-	uploader     *uploader
-	garbage      treewalk.GarbageHints
-	streamTokens chan struct{}
-	catalogBytes *semaphore.Weighted
-	storeCheck   sync.Once
+	store            *Store
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	updates          []RangeUpdate
+	hooks            FlushHooks
+	uploader         *uploader
+	garbage          treewalk.GarbageHints
+	streamTokens     chan struct{}
+	catalogBytes     *semaphore.Weighted
+	storeCheck       sync.Once
+	slicedDraftBytes atomic.Int64
 
 	// These fields belong to the goroutine that called Flush.
 	finished         []rangeResult // Not yet durable.

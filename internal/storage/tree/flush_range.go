@@ -23,6 +23,16 @@ type streamFlush struct {
 	drafts  []draft // The new tops.
 	damage  error   // The reason for which the tree cannot be updated, with series.CodeDataLoss.
 	hasData bool    // The stream has deltas, so its next flush is likely to have some too.
+	// slicedBytes is the stream's part of flush.slicedDraftBytes.
+	slicedBytes int64
+}
+
+// getEdgeHeight returns the height up to which the top subtrees are short-lived.
+func (s *streamFlush) getEdgeHeight() uint8 {
+	if s.hasData {
+		return treeformat.MaxEdgeHeight
+	}
+	return 0
 }
 
 // flushRange returns the new root.
@@ -46,9 +56,10 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	if root.UndoLog, err = f.updateUndoLog(&update, &root); err != nil {
 		return nil, err
 	}
+	update.AddsIndex = update.AddsIndex && update.WritesIndex
 	isChanged := len(update.Deltas) > 0 || update.losesHistory || update.lostCatalog != nil || len(update.lostPoints) > 0
 	restoresCopy := update.needsSecondCopy(&root.Catalog, &root.CatalogCopy) || update.needsSecondCopy(&root.Metadata, root.LocateMetadataCopy())
-	if !isChanged && !losesNames && !restoresCopy && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
+	if !isChanged && !losesNames && !restoresCopy && !update.AddsIndex && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.Encode(), nil
 	}
 	catalogBytes := min(treeformat.CatalogExpansion*(int64(root.Catalog.Length)+int64(root.Metadata.Length)), maxCatalogBytes/2)
@@ -67,6 +78,7 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 		update.version, root.VersionStamp = root.Version, update.Stamp
 	}
 	stored := storedBlob.Streams
+	update.indexedNodeLimit = 1 + maxIndexedNodes/(1+len(stored))
 	ids := slices.Collect(maps.Keys(update.Deltas))
 	for index := range stored {
 		ids = append(ids, stored[index].ID)
@@ -80,6 +92,7 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	if err != nil {
 		return nil, err
 	}
+	root.IsIndexed = isCatalogIndexed(&f.store.Shape, &update, &root, updated)
 	if err := f.writeCatalog(ctx, &update, &root, stored, treeformat.CatalogBlob{Streams: updated, History: history}, losesNames); err != nil {
 		return nil, err
 	}
@@ -117,6 +130,11 @@ func (f *flush) appendFlushedStreams(
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		for index := range streams {
+			f.slicedDraftBytes.Add(-streams[index].slicedBytes)
+		}
+	}()
 	admission.Release(ctx)
 	group := f.store.Executor.NewGroup()
 	for index := range streams {
@@ -136,6 +154,9 @@ func (f *flush) appendFlushedStreams(
 		return nil, err
 	}
 	if err := admission.Yield(ctx); err != nil {
+		return nil, err
+	}
+	if err := f.writeSlices(ctx, update, streams); err != nil {
 		return nil, err
 	}
 	// The edges of a batch are adjacent, so the next flush reads them in one request.
@@ -201,20 +222,22 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *tr
 	}
 	stream.exists = stream.exists || changes.CreatesStream
 	stream.result.Described = stream.result.Described || changes.Stream != nil && changes.Stream.Name != ""
+	if stream.result.Latest, err = f.findLatestPoint(loader.Ctx, update, stream, changes); err != nil {
+		return err
+	}
 	tree := &treeUpdate{shape: &f.store.Shape, garbage: &f.garbage, writer: f.newDraftWriter(update, id),
-		relocation: treewalk.StreamRelocation{Relocation: update.Relocation, Extents: update.Relocation.GetStreams(update.Range)[id]}, version: update.version}
+		relocation: treewalk.StreamRelocation{Relocation: update.Relocation, Extents: update.Relocation.GetStreams(update.Range)[id]}, version: update.version,
+		indexedNodeLimit: update.indexedNodeLimit}
 	tree.cursor = treeread.NewCursor(loader, changes, series.AllTime, tree.keepsLeaf)
-	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation,
+	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation, addsIndex: update.AddsIndex,
 		getBatchLimit: func() int { return maxPrefetchedEntries / len(f.streamTokens) }}
 	tree.cursor.LoadLeaf = tree.stored.loadEntry
 	if stream.drafts, err = tree.updateTops(stream.result.Tops); err != nil || len(stream.drafts) == 0 {
 		return err
 	}
-	var edgeHeight uint8
-	if stream.hasData {
-		edgeHeight = treeformat.MaxEdgeHeight
+	if !f.reserveSlicedDrafts(stream) {
+		tree.writer.writeSubtrees(stream.drafts, stream.getEdgeHeight())
 	}
-	tree.writer.writeSubtrees(stream.drafts, edgeHeight)
 	return nil
 }
 
@@ -227,7 +250,7 @@ func (f *flush) writeCatalog(
 	replaceMetadata := func(streams []series.Stream) {
 		f.garbage.AddBlob(&root.Metadata)
 		if root.Metadata = (treeformat.Pointer{}); hasContent {
-			root.Metadata = f.writeRedundantBlob(longLived, update.Range, treeformat.EncodeMetadata(streams))
+			root.Metadata = f.writeRedundantBlob(f.uploader.layout.getLifetime(treeformat.RootHeight), update.Range, treeformat.EncodeMetadata(streams))
 			root.Metadata.HasSecondCopy = true
 		}
 	}
@@ -246,7 +269,7 @@ func (f *flush) writeCatalog(
 		replaceMetadata(streams)
 	}
 	hasSameTree := func(old, current treeformat.CatalogStream) bool {
-		return slices.EqualFunc(old.Tops, current.Tops, func(a, b treeformat.Entry) bool { return a.Pointer == b.Pointer })
+		return old.Latest.IsKnown == current.Latest.IsKnown && slices.EqualFunc(old.Tops, current.Tops, isSameEntry)
 	}
 	isSame := keepsIdentities && update.version == 0 && slices.EqualFunc(stored, updated, hasSameTree)
 	isMoved := update.Relocation.MovesBlob(&root.Catalog) || update.Relocation.MovesBlob(&root.CatalogCopy)

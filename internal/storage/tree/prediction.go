@@ -27,7 +27,8 @@ func (l *updateLoader) predictEntries(previous *treeformat.Entry) ([]*treeformat
 	var predicted []*treeformat.Entry
 	for index, candidate := range candidates.entries {
 		someDeleted, allDeleted := l.changes.Deletions.FindCoverage(&candidate.Summary, treeread.TreePriority)
-		if !allDeleted && (candidates.isMarked[index] || someDeleted || l.relocation.AffectsSubtree(candidate)) {
+		isIndexed := !l.addsIndex || candidate.Height > 2 || l.loader.Store.Shape.IsIndexed(candidate)
+		if !allDeleted && (candidates.isMarked[index] || !isIndexed || someDeleted || l.relocation.AffectsSubtree(candidate)) {
 			predicted = append(predicted, candidate)
 		}
 	}

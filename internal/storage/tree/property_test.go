@@ -22,7 +22,7 @@ var seedCount = flag.Int("seeds", 12, "number of random operation sequences")
 
 // tinyShape makes tall trees and many objects from few points.
 var tinyShape = treeformat.Shape{LeafPoints: 8, MinChunkPoints: 4, MinLeafPoints: 3, MaxChildren: [3]int{4, 3, 5}, MaxEdgeChildren: 7,
-	AlignedPoints: 24, ObjectBytes: 4096, MaxDraftBytes: 2048}
+	AlignedPoints: 24, ObjectBytes: 4096, MaxDraftBytes: 2048, SectionWidth: 64, MaxSliceBytes: 1 << 30}
 
 // testRange is one range with its buffers, as a node holds it, and its model.
 type testRange struct {
@@ -36,6 +36,7 @@ type testRange struct {
 	// version1FlushCount is the number of flushes whose result has format version 1.
 	version1FlushCount uint64
 	checksVersions     bool
+	writesIndex        bool
 }
 
 func newTestRange(t testing.TB, treeShape treeformat.Shape) *testRange {
@@ -125,6 +126,7 @@ func (r *testRange) flush(maintenance Maintenance) {
 	r.takeBuffers(false)
 	r.flushCount++
 	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Maintenance: maintenance, Stamp: makeFlushStamp(r.flushCount)}
+	update.WritesIndex = r.writesIndex && r.flushCount > r.version1FlushCount
 	roots, err := r.store.Flush(r.Context(), fmt.Sprintf("journal/%d", r.flushCount), []RangeUpdate{update})
 	if err != nil {
 		r.Fatal(err)
@@ -249,11 +251,15 @@ func (r *testRange) checkRandomQueries(g *generator, id series.StreamID) {
 		}
 		return
 	}
-	ctx, reader, all := r.Context(), r.openStream(id), r.models[id].getPoints()
-	for _, interval := range []series.Interval{g.pickInterval(), series.AllTime} {
+	r.checkQueries(g, r.openStream(id), r.models[id], []series.Interval{g.pickInterval(), series.AllTime})
+}
+
+func (r *testRange) checkQueries(g *generator, reader *treeread.Reader, model *streamModel, intervals []series.Interval) {
+	ctx, all := r.Context(), model.getPoints()
+	for _, interval := range intervals {
 		points := selectPoints(all, interval)
 		checkRaw(r, reader, interval, points)
-		checkVersions(r, reader, interval, r.models[id])
+		checkVersions(r, reader, interval, model)
 		width := []int64{1 + g.Int64N(g.period<<g.IntN(14)), math.MaxInt64}[g.IntN(8)/7]
 		windows := collect(r, func(emit func(series.Window) error) error { return reader.Windows(ctx, interval, width, emit) })
 		checkSlices(r, fmt.Sprintf("Windows(%v, %d)", interval, width), windows, computeWindows(points, interval.Start, width), isSameWindow)
@@ -293,7 +299,9 @@ func runSeeds(t *testing.T, run func(*testRange, *generator)) {
 			if g.usesRuns = seed >= uint64(*seedCount); !g.usesRuns {
 				r.version1FlushCount = seed % 4 * 4
 			}
-			r.checksVersions = g.usesRuns
+			r.checksVersions, r.writesIndex = g.usesRuns, seed%5 != 0
+			r.store.Shape.SectionWidth, r.store.Shape.MinSectionPoints = 64*g.period, 0
+			r.store.Shape.MaxSliceBytes, r.store.Shape.MinSliceBits = 64<<(seed%8), 0
 			run(r, g)
 		})
 	}

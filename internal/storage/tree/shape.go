@@ -1,19 +1,25 @@
 package tree
 
 import (
+	"time"
+
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 )
 
 var defaultShape = treeformat.Shape{
-	LeafPoints:      memtable.ChunkPoints,
-	MinChunkPoints:  memtable.ChunkPoints * 7 / 16,
-	MinLeafPoints:   64,
-	MaxChildren:     [3]int{24, 40, 160},
-	MaxEdgeChildren: 128,
-	AlignedPoints:   18 * memtable.ChunkPoints,
-	ObjectBytes:     24 << 20,
-	MaxDraftBytes:   512 << 10,
+	LeafPoints:       memtable.ChunkPoints,
+	MinChunkPoints:   memtable.ChunkPoints * 7 / 16,
+	MinLeafPoints:    64,
+	MaxChildren:      [3]int{24, 40, 160},
+	MaxEdgeChildren:  128,
+	AlignedPoints:    18 * memtable.ChunkPoints,
+	ObjectBytes:      24 << 20,
+	MaxDraftBytes:    512 << 10,
+	SectionWidth:     int64(time.Hour),
+	MinSectionPoints: 8 * memtable.ChunkPoints,
+	MaxSliceBytes:    96 << 20,
+	MinSliceBits:     34,
 }
 
 // appendNodes appends the new nodes that hold children. It splits an overfull
@@ -52,4 +58,6 @@ func (s *Store) SetSmallShape(leafPoints, maxChildren int) {
 	s.Shape.MaxChildren = [3]int{maxChildren, maxChildren, maxChildren}
 	s.Shape.MaxEdgeChildren = 2 * maxChildren
 	s.Shape.AlignedPoints = uint64(leafPoints * maxChildren)
+	s.Shape.SectionWidth, s.Shape.MinSectionPoints = int64(time.Second), 0
+	s.Shape.MaxSliceBytes, s.Shape.MinSliceBits = 1<<10, 0
 }

@@ -11,6 +11,8 @@
 package tree
 
 import (
+	"sync"
+
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -29,7 +31,7 @@ type Store struct {
 // NewStore returns a store that caches at most cacheBytes of parsed blobs.
 func NewStore(objects objectstore.Store, cacheBytes int64) *Store {
 	store := newUncachedStore(task.System, objects, workgroup.Executor{})
-	store.Cache = treeload.NewCache(cacheBytes)
+	store.Cache, store.RunningReads = treeload.NewCache(cacheBytes), new(sync.Map)
 	return store
 }
 
@@ -38,6 +40,7 @@ func newUncachedStore(scheduler task.Scheduler, objects objectstore.Store, execu
 	store.Storage = treeload.Storage{
 		Blobs:     blobio.Source{Objects: objects, Executor: executor, MaxConcurrentReads: blobio.DefaultConcurrentReads},
 		Scheduler: scheduler, Executor: executor, Shape: defaultShape, MaxPassPoints: treeread.DefaultMaxPassPoints,
+		MaxGroupBytes: treeread.DefaultMaxGroupBytes,
 	}
 	return store
 }

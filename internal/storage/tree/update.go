@@ -24,6 +24,8 @@ type treeUpdate struct {
 	lastLeaf     *treeformat.Entry  // The last stored leaf of the node that mergeLeaves works on.
 	storedLeaves []treeformat.Entry // All of them.
 	version      treeformat.Version
+	// indexedNodeLimit is the remaining number of nodes of height 2 to which the update adds sections.
+	indexedNodeLimit int
 }
 
 // updateTops returns the new CatalogStream.tops.
@@ -97,10 +99,16 @@ func (u *treeUpdate) appendUpdatedNode(result []draft, node *treeformat.Entry, e
 		replacements, err := u.buildSubtrees(node.Height, end)
 		return append(result, replacements...), err
 	}
-	if !someDeleted && !u.cursor.HasDataBefore(end) && !u.relocation.AffectsSubtree(node) {
+	isChanged, addsSections := someDeleted || u.cursor.HasDataBefore(end) || u.relocation.AffectsSubtree(node), u.takeIndexWork(node)
+	if !isChanged && !addsSections {
 		return append(result, draft{Entry: *node}), nil
 	}
 	loaded, err := u.stored.loadEntry(node)
+	if !isChanged && series.HasCode(err, series.CodeDataLoss) { // Damage must not keep the rest of the range from its index.
+		damaged := draft{Entry: *node}
+		damaged.Sections = treeformat.EncodeSections(nil)
+		return append(result, damaged), nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -114,12 +122,16 @@ func (u *treeUpdate) appendUpdatedNode(result []draft, node *treeformat.Entry, e
 	if err != nil {
 		return nil, err
 	}
-	isMoved := u.relocation.MovesBlob(&node.Pointer)
-	if !isMoved && slices.EqualFunc(children, stored, func(child draft, old treeformat.Entry) bool { return child.Pointer == old.Pointer }) {
+	isMoved := addsSections || u.relocation.MovesBlob(&node.Pointer)
+	if !isMoved && slices.EqualFunc(children, stored, func(child draft, old treeformat.Entry) bool { return isSameEntry(child.Entry, old) }) {
 		return append(result, draft{Entry: *node}), nil
 	}
 	u.garbage.AddBlob(&node.Pointer)
 	return u.appendNodes(result, children), nil
+}
+
+func isSameEntry(a, b treeformat.Entry) bool {
+	return a.Pointer == b.Pointer && len(a.Sections) == len(b.Sections)
 }
 
 // buildSubtrees returns new subtrees of the given height with the writes before end.
@@ -187,6 +199,10 @@ func (u *treeUpdate) wrapLeaf(leaf treeread.Part) (draft, error) {
 		intact.Versions = u.getLeafVersions(&leaf.Summary)
 	}
 	if !u.relocation.MovesBlob(&leaf.Pointer) {
+		if u.stored.addsIndex && leaf.IsStored() && !u.shape.IsIndexed(leaf.Entry) {
+			err := u.indexStoredLeaf(&intact.Entry)
+			return intact, err
+		}
 		return intact, nil
 	}
 	loaded, err := u.stored.loadEntry(leaf.Entry)

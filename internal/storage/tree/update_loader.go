@@ -22,6 +22,7 @@ type updateLoader struct {
 	loader     *treeload.Loader
 	changes    *treeread.Overlay
 	relocation treewalk.StreamRelocation
+	addsIndex  bool
 	// getBatchLimit returns the number of entries that the next batch can have.
 	getBatchLimit      func() int
 	levels             []loadedLevel // By height.

@@ -38,6 +38,9 @@ const (
 	untilUndoExpiry
 	// untilNextCatalog blobs are the second copies of catalogs, which must share no object with the first.
 	untilNextCatalog
+	// bottomNodes and upperNodes are the long-lived nodes of a sliced layout. The metadata lists are among the latter.
+	bottomNodes
+	upperNodes
 	lifetimeCount
 )
 
@@ -65,6 +68,7 @@ type uploader struct {
 	store        *Store
 	prefix       string
 	objectBytes  int
+	layout       layout
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	onProgress   func()
@@ -83,7 +87,7 @@ type uploader struct {
 }
 
 func newUploader(f *flush, objectPrefix string) *uploader {
-	u := &uploader{store: f.store, prefix: objectPrefix, objectBytes: f.store.Shape.ObjectBytes,
+	u := &uploader{store: f.store, prefix: objectPrefix, objectBytes: f.store.Shape.ObjectBytes, layout: planLayout(f.updates, &f.store.Shape),
 		ctx: f.ctx, cancel: f.cancel, onProgress: f.hooks.OnProgress,
 		uploadTokens: make(chan struct{}, maxConcurrentUploads), freeBuffers: make(chan []byte, maxConcurrentUploads)}
 	for index := range f.updates {

@@ -18,6 +18,8 @@ const (
 	maintenanceStepTime = 2 * time.Second
 	firstStepRanges     = 4
 	maxStepRanges       = 32
+	// A step that adds the index is followed by a pause of indexPauseFactor times its duration.
+	indexPauseFactor = 3
 )
 
 // Maintenance is work on trees apart from writes. The zero value is none.
@@ -47,7 +49,11 @@ func (f *Flusher) MaintainTrees(ctx context.Context, work Maintenance) error {
 			return err
 		}
 		firstError = cmp.Or(firstError, err)
-		timePerRange := f.scheduler.Since(startTime)/time.Duration(rangeLimit) + 1
+		stepTime := f.scheduler.Since(startTime)
+		if work.AddsIndex && !f.scheduler.Sleep(ctx, indexPauseFactor*stepTime) {
+			return ctx.Err()
+		}
+		timePerRange := stepTime/time.Duration(rangeLimit) + 1
 		rangeLimit = max(1, min(int(maintenanceStepTime/timePerRange), 2*rangeLimit, maxStepRanges))
 	}
 	return firstError
@@ -59,7 +65,7 @@ func (f *Flusher) selectAffectedRanges(work Maintenance, startIndex, limit int) 
 	for nextIndex = startIndex; nextIndex < len(ranges) && len(affected) < limit; nextIndex++ {
 		record := ranges[nextIndex]
 		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index) ||
-			work.AddsSecondCopies && tree.LacksSecondCopies(record.Root)
+			work.AddsSecondCopies && tree.LacksSecondCopies(record.Root) || work.AddsIndex && tree.LacksIndex(record.Root)
 		isMaintained := record.Owner == f.config.JournalID && len(record.Pending) == 0 && len(record.Root) > 0
 		if isMaintained && (isAffected || tree.HasDeletionsBefore(record.Root, work.ForgetDeletionsBefore)) {
 			affected = append(affected, record)

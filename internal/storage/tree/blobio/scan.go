@@ -40,7 +40,7 @@ func (s *Source) ScanOnCores(ctx context.Context, blobs []*Pointer, coreCount in
 	heldBytes := semaphore.NewWeighted(maxScanBytes)
 	group, ctx := s.Executor.NewGroupWithContext(ctx)
 	group.SetLimit(MaxScanRequests)
-	for _, request := range planRequests(blobs, maxScanGapBytes) {
+	for _, request := range planRequests(blobs, maxScanGapBytes, maxReadBytes) {
 		group.Go(func() error {
 			sizeBytes := min(int64(request.Length), maxScanBytes)
 			if err := heldBytes.Acquire(ctx, sizeBytes); err != nil {

@@ -35,7 +35,7 @@ type sharingStore struct {
 func ShareReads(ctx context.Context, objects objectstore.Store, expected []*Pointer) objectstore.Store {
 	store := sharingStore{Store: objects, ctx: ctx}
 	var sizeBytes int64
-	for _, request := range planRequests(expected, maxSharedGapBytes) {
+	for _, request := range planRequests(expected, maxSharedGapBytes, maxReadBytes) {
 		sizeBytes += int64(request.Length)
 		if sizeBytes > maxSharedBytes {
 			break

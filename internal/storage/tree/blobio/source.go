@@ -56,7 +56,7 @@ type readRequest struct {
 }
 
 // planRequests joins the blobs that are at most maxGapBytes apart.
-func planRequests(blobs []*Pointer, maxGapBytes int64) (requests []readRequest) {
+func planRequests(blobs []*Pointer, maxGapBytes, maxRequestBytes int64) (requests []readRequest) {
 	order := make([]int, len(blobs))
 	for index := range order {
 		order[index] = index
@@ -67,7 +67,7 @@ func planRequests(blobs []*Pointer, maxGapBytes int64) (requests []readRequest) 
 		for ; count < len(order); count++ {
 			next := blobs[order[count]]
 			isNear := next.Object == span.Object && int64(next.Offset) <= span.GetEnd()+maxGapBytes
-			if !isNear || next.GetEnd() > int64(span.Offset)+maxReadBytes {
+			if !isNear || next.GetEnd() > int64(span.Offset)+maxRequestBytes {
 				break
 			}
 			span.Length = max(span.Length, uint32(next.GetEnd())-span.Offset)
@@ -103,7 +103,7 @@ func (s *Source) readCoalesced(ctx context.Context, pointers []*Pointer, checked
 		}
 		return err
 	}
-	requests := planRequests(pointers, maxReadGapBytes)
+	requests := planRequests(pointers, maxReadGapBytes, maxReadBytes)
 	if len(requests) == 1 {
 		return blobs, sendRequest(ctx, &requests[0])
 	}

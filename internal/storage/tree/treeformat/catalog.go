@@ -31,6 +31,8 @@ type RangeRoot struct {
 	Deferred Pointer
 	// Marks locates an encoded dedup.Table. It needs format version 5.
 	Marks Pointer
+	// IsIndexed reports that the trees have their sections, and the catalog their latest points. It needs format version 5.
+	IsIndexed bool
 }
 
 // The flags of a root say which fields follow.
@@ -46,6 +48,8 @@ const (
 	flagHasMetadataCopy = 64
 	flagHasStamp        = 128
 	flagHasMarks        = 256
+	// flagIsIndexed has no field.
+	flagIsIndexed = 512
 )
 
 // LocateMetadataCopy returns the zero value if the metadata list has one copy.
@@ -96,6 +100,9 @@ func (r *RangeRoot) Encode() []byte {
 		flags |= flagHasMarks
 		buffer = blobio.AppendPointer(buffer, &r.Marks, &r.Catalog)
 	}
+	if r.IsIndexed {
+		flags |= flagIsIndexed
+	}
 	return wire.AppendChecksum(slices.Insert(buffer, flagsOffset, binary.AppendUvarint(nil, flags)...), 0)
 }
 
@@ -106,7 +113,8 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	decoder := wire.NewCheckedDecoder(data, FormatVersion)
 	root := RangeRoot{RangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), Epoch: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
 	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred | flagHasUndoCopies |
-		flagHasCatalogCopy | flagHasMetadataCopy | flagHasStamp | flagHasMarks)
+		flagHasCatalogCopy | flagHasMetadataCopy | flagHasStamp | flagHasMarks | flagIsIndexed)
+	root.IsIndexed = flags&flagIsIndexed != 0
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
@@ -144,8 +152,22 @@ type CatalogStream struct {
 	Described bool
 	// Tops are subtrees in time order, with decreasing heights. Keeping the
 	// right edge as separate subtrees lets an append leave the tall ones alone.
-	Tops []Entry
+	Tops   []Entry
+	Latest LatestPoint
 }
+
+// LatestPoint describes the point at the last time of a tree. It needs format version 5.
+type LatestPoint struct {
+	IsKnown, HasConflict bool
+	Value                float64
+}
+
+// The flags of a stream in a catalog.
+const (
+	flagDescribed = 1 << iota
+	flagHasLatest
+	flagLatestHasConflict
+)
 
 // Catalog lists the streams of a range in the order of their IDs.
 type Catalog []CatalogStream
@@ -181,11 +203,20 @@ func (c *CatalogBlob) Encode() []byte {
 	for _, stream := range c.Streams {
 		flags := byte(0)
 		if stream.Described {
-			flags = 1
+			flags |= flagDescribed
+		}
+		if stream.Latest.IsKnown {
+			flags |= flagHasLatest
+		}
+		if stream.Latest.HasConflict {
+			flags |= flagLatestHasConflict
 		}
 		buffer = appendEntries(append(append(buffer, stream.ID[:]...), flags), stream.Tops, &previous)
 		for index := range stream.Tops {
 			buffer = append(buffer, stream.Tops[index].Height)
+		}
+		if stream.Latest.IsKnown {
+			buffer = binary.LittleEndian.AppendUint64(buffer, math.Float64bits(stream.Latest.Value))
 		}
 	}
 	if c.History.IsEmpty() {
@@ -220,7 +251,8 @@ func readCatalogStreams(decoder *wire.Decoder) (result Catalog, sizeBytes int) {
 	result = make(Catalog, decoder.ReadCount(18))
 	var previous Pointer
 	for index := range result {
-		stream := CatalogStream{ID: decoder.ReadID(), Described: decoder.ReadBounded(1) == 1, Tops: readEntries(decoder, &previous)}
+		id, flags := decoder.ReadID(), decoder.ReadBounded(flagDescribed|flagHasLatest|flagLatestHasConflict)
+		stream := CatalogStream{ID: id, Described: flags&flagDescribed != 0, Tops: readEntries(decoder, &previous)}
 		heightLimit := uint8(MaxHeight)
 		for topIndex := range stream.Tops {
 			height := decoder.ReadUint8()
@@ -228,6 +260,9 @@ func readCatalogStreams(decoder *wire.Decoder) (result Catalog, sizeBytes int) {
 				decoder.Failf("stream %s has a subtree of height %d, expected 1 to %d", stream.ID, height, heightLimit)
 			}
 			stream.Tops[topIndex].Height, heightLimit = height, height-1
+		}
+		if flags&flagHasLatest != 0 {
+			stream.Latest = LatestPoint{IsKnown: true, HasConflict: flags&flagLatestHasConflict != 0, Value: math.Float64frombits(decoder.ReadUint64())}
 		}
 		if index > 0 && CompareIDs(result[index-1].ID, stream.ID) >= 0 {
 			decoder.Failf("stream %s is out of order", stream.ID)

@@ -3,6 +3,7 @@ package treeformat
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -49,11 +50,13 @@ func appendLeafSpans(buffer []byte, spans []Pointer, previous *Pointer) []byte {
 	return buffer
 }
 
-func readLeafSpans(decoder *wire.Decoder, previous *Pointer) []Pointer {
+// readLeafSpans appends to spans, which is empty.
+func readLeafSpans(spans []Pointer, decoder *wire.Decoder, previous *Pointer) []Pointer {
 	if !decoder.SkipByte(leafSpansMarker) {
-		return nil
+		return spans
 	}
-	spans := make([]Pointer, decoder.ReadBounded(maxLeafSpans))
+	count := decoder.ReadBounded(maxLeafSpans)
+	spans = slices.Grow(spans, count)[:count]
 	for index := range spans {
 		spans[index] = blobio.ReadLocation(decoder, previous)
 		*previous = spans[index]

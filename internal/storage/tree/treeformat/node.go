@@ -4,11 +4,13 @@ package treeformat
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -30,12 +32,29 @@ type Entry struct {
 	Versions VersionSpan
 	// LeafSpans can be set for a node of height 1, and then locates all its leaves.
 	LeafSpans []Pointer
+	Sections  Sections
+}
+
+// Overlaps reports whether the span of e intersects interval.
+func (e *Entry) Overlaps(interval series.Interval) bool {
+	return e.Last >= interval.Start && e.First < interval.End
+}
+
+// SelectNearby returns the entries that overlap interval, and the nearest one on each side.
+func SelectNearby(entries []Entry, interval series.Interval) []Entry {
+	for len(entries) > 1 && entries[1].Last < interval.Start {
+		entries = entries[1:]
+	}
+	for len(entries) > 1 && entries[len(entries)-2].First >= interval.End {
+		entries = entries[:len(entries)-1]
+	}
+	return entries
 }
 
 // MeasureEntries returns the memory of parsed entries.
 func MeasureEntries(entries []Entry) (sizeBytes int) {
 	for index := range entries {
-		sizeBytes += entryBytes + len(entries[index].LeafSpans)*leafSpanBytes
+		sizeBytes += entryBytes + len(entries[index].LeafSpans)*leafSpanBytes + len(entries[index].Sections)
 	}
 	return sizeBytes
 }
@@ -48,6 +67,7 @@ func appendEntries(buffer []byte, entries []Entry, previous *Pointer) []byte {
 	for index := range entries {
 		current := &entries[index]
 		buffer = current.Append(buffer, previousTime)
+		buffer = appendSections(buffer, current.Sections)
 		buffer = appendLeafSpans(buffer, current.LeafSpans, previous)
 		buffer = blobio.AppendPointer(buffer, &current.Pointer, previous)
 		previousTime, *previous = current.Last, current.Pointer
@@ -55,20 +75,56 @@ func appendEntries(buffer []byte, entries []Entry, previous *Pointer) []byte {
 	return buffer
 }
 
+const minEncodedEntryBytes = summary.MinEncodedBytes + 1 + wire.ChecksumBytes
+
 func readEntries(decoder *wire.Decoder, previous *Pointer) []Entry {
-	entries := make([]Entry, decoder.ReadCount(summary.MinEncodedBytes+1+wire.ChecksumBytes))
+	entries := make([]Entry, decoder.ReadCount(minEncodedEntryBytes))
 	previousTime := int64(0)
 	for index := range entries {
 		current := &entries[index]
-		current.Summary = summary.Read(decoder, previousTime)
-		current.LeafSpans = readLeafSpans(decoder, previous)
-		current.Pointer = blobio.ReadPointer(decoder, previous)
-		if index > 0 && current.First <= previousTime {
-			decoder.Failf("entry %d starts at time %d, expected a time after %d", index, current.First, previousTime)
-		}
-		previousTime, *previous = current.Last, current.Pointer
+		current.readFields(decoder, previous, previousTime, index)
+		previousTime, current.Sections = current.Last, slices.Clone(current.Sections)
 	}
 	return entries
+}
+
+// readFields reads the entry at index in a list. It reuses the memory of e.LeafSpans, and e.Sections aliases the input.
+func (e *Entry) readFields(decoder *wire.Decoder, previous *Pointer, previousTime int64, index int) {
+	if e.Summary, e.Sections = summary.Read(decoder, previousTime), nil; decoder.SkipByte(sectionsMarker) {
+		e.Sections = decoder.ReadBytes()
+	}
+	e.LeafSpans = readLeafSpans(e.LeafSpans[:0], decoder, previous)
+	e.Pointer = blobio.ReadPointer(decoder, previous)
+	if index > 0 && e.First <= previousTime {
+		decoder.Failf("entry %d starts at time %d, expected a time after %d", index, e.First, previousTime)
+	}
+	*previous = e.Pointer
+}
+
+// ParseNearbyChildren is SelectNearby of ParseNode, without versions. It allocates little for the other children.
+func ParseNearbyChildren(data []byte, height uint8, interval series.Interval) ([]Entry, error) {
+	decoder := wire.NewDecoder(data, FormatVersion)
+	actualHeight, count := decoder.ReadUint8(), decoder.ReadCount(minEncodedEntryBytes)
+	if actualHeight != height || count == 0 {
+		decoder.Failf("node has height %d and %d entries, expected height %d", actualHeight, count, height)
+	}
+	var previous Pointer
+	var previousTime int64
+	children := make([]Entry, 0, min(count, 6))
+	for index := 0; index < count && (len(children) == 0 || children[len(children)-1].First < interval.End); index++ {
+		children = slices.Grow(children, 1)[:len(children)+1]
+		current := &children[len(children)-1]
+		current.readFields(decoder, &previous, previousTime, index)
+		current.Height, previousTime = height-1, current.Last
+		if len(children) == 2 && current.Last < interval.Start {
+			children[0], children[1] = children[1], children[0]
+			children = children[:1]
+		}
+	}
+	for index := range children {
+		children[index].Sections = slices.Clone(children[index].Sections)
+	}
+	return children, decoder.GetError()
 }
 
 func AppendNode(buffer []byte, children []Entry) []byte {

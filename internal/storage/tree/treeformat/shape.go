@@ -32,6 +32,12 @@ type Shape struct {
 	// The finished drafts of a level are written once they hold MaxDraftBytes. A
 	// smaller update is written at its end, which keeps siblings adjacent.
 	MaxDraftBytes int
+	// Entries get Sections at the multiples of SectionWidth nanoseconds, if that time has at least MinSectionPoints.
+	SectionWidth     int64
+	MinSectionPoints uint64
+	// A flush stores the leaves of adjacent streams by slices of time, so that none of those has more than
+	// MaxSliceBytes in all of its streams. A slice has at least 2^MinSliceBits nanoseconds.
+	MaxSliceBytes, MinSliceBits int
 }
 
 // GetAlignment returns n such that (earlier, later] holds a multiple of 2^(n-1) but none of 2^n.

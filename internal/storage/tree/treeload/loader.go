@@ -26,12 +26,17 @@ type Loader struct {
 func (s *Storage) NewLoader(ctx context.Context) *Loader { return &Loader{Store: s, Ctx: ctx} }
 
 func GetCached[Value any](s *Storage, blob *treeformat.Pointer) (value Value, found bool) {
+	value, found = s.getCachedValue(blob).(Value)
+	return value, found
+}
+
+// getCachedValue returns nil if blob is not cached.
+func (s *Storage) getCachedValue(blob *treeformat.Pointer) any {
 	if s.Cache == nil {
-		return value, false
+		return nil
 	}
 	item, _ := s.Cache.GetIfPresent(*blob)
-	value, found = item.Value.(Value)
-	return value, found
+	return item.Value
 }
 
 // ReadBlobs returns the checked bytes of each pointer, which can share memory.
@@ -51,7 +56,13 @@ func (l *Loader) findCached(target *treeformat.Entry) (result Content, found boo
 	if target.Height == 0 {
 		result.Block, found = GetCached[[]byte](l.Store, &target.Pointer)
 	} else if result.Children, found = l.Prefetched[target.Pointer]; !found {
-		result.Children, found = GetCached[[]treeformat.Entry](l.Store, &target.Pointer)
+		switch value := l.Store.getCachedValue(&target.Pointer).(type) {
+		case []treeformat.Entry:
+			return Content{Children: value}, true
+		case []byte: // See LoadMany.
+			children, err := treeformat.ParseNode(value, target.Height)
+			return Content{Children: children}, err == nil
+		}
 	}
 	return result, found
 }

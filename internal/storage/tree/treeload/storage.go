@@ -2,6 +2,8 @@
 package treeload
 
 import (
+	"sync"
+
 	"github.com/maypok86/otter/v2"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -24,12 +26,16 @@ const (
 type Storage struct {
 	Blobs blobio.Source
 	// Cache is nil if the Executor is serial.
-	Cache     *otter.Cache[treeformat.Pointer, CacheItem]
-	Shape     treeformat.Shape
-	Scheduler task.Scheduler
-	Executor  workgroup.Executor
+	Cache *otter.Cache[treeformat.Pointer, CacheItem]
+	// RunningReads maps the pointer of a blob that is being preloaded to a channel, which is closed afterwards. It is nil without Cache.
+	RunningReads *sync.Map
+	Shape        treeformat.Shape
+	Scheduler    task.Scheduler
+	Executor     workgroup.Executor
 	// MaxPassPoints bounds the memory in which a cursor merges overlapping chunks.
 	MaxPassPoints int
+	// MaxGroupBytes bounds the memory for one level of the trees that a query traverses together.
+	MaxGroupBytes int
 }
 
 // CacheItem is the parsed form of a blob.

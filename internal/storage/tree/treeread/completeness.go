@@ -17,6 +17,13 @@ const (
 	edgeTolerance = 0.1
 )
 
+// newGapTest returns a function that reports whether a subtree has no gap.
+func newGapTest(rate float64) func(*treeformat.Entry) bool {
+	return func(target *treeformat.Entry) bool {
+		return float64(target.MaxGap)*rate/nanosecondsPerSecond <= gapPeriods
+	}
+}
+
 // Completeness compares the points in interval with rate, in points per second,
 // and emits the gaps in time order. A gap is a distance of more than 1.5 sample
 // periods between two points, or the absence of a point for more than one
@@ -57,8 +64,9 @@ func (r *Reader) Completeness(ctx context.Context, interval series.Interval, rat
 		previous, report.Received = last, report.Received+count
 		return err
 	}
-	hasNoGap := func(target *treeformat.Entry) bool { return countPeriods(target.MaxGap) <= gapPeriods }
-	err = r.newCursor(ctx, interval, hasNoGap).VisitPieces(interval.End, func(next *Piece) error {
+	c := r.newCursor(ctx, interval, newGapTest(rate))
+	c.usesSections = true
+	err = c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
 			report.NonFinite += next.NonFinite
 			return addPoints(next.First, next.Last, next.Count)

@@ -106,16 +106,12 @@ type Piece struct {
 // chunk intact if no other mutation falls in its span and acceptsIntact agrees.
 // Otherwise it descends, down to points. Queries and Flush both use it.
 type Cursor struct {
-	Loader         *treeload.Loader
-	interval       series.Interval
+	Loader *treeload.Loader
+	descent
 	Deletions      DeletionSet
-	acceptsIntact  func(*treeformat.Entry) bool
 	isScan         bool // The leaves of large reads stay out of the cache.
 	AcceptsBlocks  bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
 	YieldsVersions bool
-	// skipsAgreement omits, without reading it, a part that has no conflict and that no other write overlaps.
-	skipsAgreement bool
-	readAhead      readAhead
 	conflicts      *conflictWatch // It may be nil.
 	// LoadLeaf, if not nil, replaces loadBatch. The cursor must then have no stored nodes.
 	LoadLeaf    func(*treeformat.Entry) (treeload.Content, error)
@@ -130,7 +126,7 @@ type Cursor struct {
 }
 
 func NewCursor(loader *treeload.Loader, changes *Overlay, interval series.Interval, acceptsIntact func(*treeformat.Entry) bool) *Cursor {
-	c := &Cursor{Loader: loader, interval: interval, Deletions: changes.Deletions, acceptsIntact: acceptsIntact}
+	c := &Cursor{Loader: loader, descent: descent{interval: interval, acceptsIntact: acceptsIntact}, Deletions: changes.Deletions}
 	layers := changes.SelectLayers(interval)
 	if isDeeplyOverlapped(layers) {
 		c.addSource(&source{Layer: Layer{priority: TreePriority + 1}, merger: newOverlapMerger(layers, c.Deletions, interval)})
@@ -165,7 +161,7 @@ func (c *Cursor) releaseBuffer(s *source) {
 // appendParts appends the entries that intersect the interval.
 func (c *Cursor) appendParts(parts []Part, entries []treeformat.Entry) []Part {
 	for index := range entries {
-		if current := &entries[index]; current.Last >= c.interval.Start && current.First < c.interval.End {
+		if current := &entries[index]; current.Overlaps(c.interval) {
 			parts = append(parts, Part{Entry: current})
 		}
 	}
@@ -203,12 +199,16 @@ func (c *Cursor) VisitPieces(end int64, visit func(*Piece) error) error {
 		case len(first.Points.Times) == 0:
 			next := first.Parts[0]
 			someDeleted, allDeleted := c.Deletions.FindCoverage(&next.Summary, first.priority)
-			if allDeleted || c.skipsAgreement && next.Conflicts == 0 && (second == nil || second.head > next.Last) {
+			isAlone := second == nil || second.head > next.Last
+			if allDeleted || c.skipsAgreement && next.Conflicts == 0 && isAlone {
 				first.Parts = first.Parts[1:]
 			} else if !someDeleted && next.First >= c.interval.Start && next.Last < limit && (c.AcceptsBlocks && next.Block != nil || c.acceptsIntact(next.Entry)) {
 				first.Parts, current = first.Parts[1:], Piece{Part: next}
 				c.conflicts.addEntry(next.Entry)
 				err = visit(&current)
+			} else if !someDeleted && isAlone && c.findSummaries(next.Entry) {
+				first.Parts = first.Parts[1:]
+				err = c.visitSummaries(visit)
 			} else {
 				err = c.descend(first)
 			}

@@ -20,14 +20,21 @@ func (r *Reader) Excursions(ctx context.Context, interval series.Interval, thres
 	if err := threshold.Validate(); err != nil {
 		return err
 	}
-	search := &excursionSearch{reader: r, threshold: threshold.Value, sign: 1, maxGap: uint64(threshold.MaxGap), emit: emit}
-	if threshold.Below {
-		search.sign = -1
-	}
-	if err := search.addInterval(ctx, interval, math.MaxUint64); err != nil {
+	search := newExcursionSearch(r, threshold, emit)
+	if err := search.addInterval(ctx, interval, maxCount); err != nil {
 		return err
 	}
 	return search.endRun()
+}
+
+const maxCount = math.MaxUint64
+
+func newExcursionSearch(reader *Reader, threshold series.Threshold, emit func(series.Excursion) error) *excursionSearch {
+	search := &excursionSearch{reader: reader, threshold: threshold.Value, sign: 1, maxGap: uint64(threshold.MaxGap), emit: emit}
+	if threshold.Below {
+		search.sign = -1
+	}
+	return search
 }
 
 type excursionSearch struct {
@@ -60,11 +67,15 @@ func (s *excursionSearch) allowsDistance(distance uint64) bool {
 	return gaprule.ContinuesRun(distance, s.maxDistance)
 }
 
-// addInterval processes interval. It descends into every subtree with more than maxIntactCount points.
-func (s *excursionSearch) addInterval(ctx context.Context, interval series.Interval, maxIntactCount uint64) error {
+func (s *excursionSearch) matchesNone(target *treeformat.Entry) bool {
+	return target.FiniteCount() == 0 || !s.matches(s.getExtreme(target.Min, target.Max))
+}
+
+// getDescent returns a rule that descends into every matching subtree with more than maxIntactCount points.
+func (s *excursionSearch) getDescent(interval series.Interval, maxIntactCount uint64) descent {
 	acceptsIntact := func(target *treeformat.Entry) bool {
 		if !s.matchesAll(target) {
-			return target.FiniteCount() == 0 || !s.matches(s.getExtreme(target.Min, target.Max))
+			return s.matchesNone(target)
 		}
 		if s.maxGap > 0 {
 			return target.MaxGap <= s.maxGap
@@ -72,7 +83,15 @@ func (s *excursionSearch) addInterval(ctx context.Context, interval series.Inter
 		// addSubtree makes the exact decision. The estimate lets the cursor read in batches.
 		return target.Count <= maxIntactCount && !suggestsGap(&target.Summary)
 	}
-	return s.reader.newCursor(ctx, interval, acceptsIntact).VisitPieces(interval.End, func(next *Piece) error {
+	// No run is open at the start of interval, and none continues into such a subtree at its end.
+	acceptsPartial := func(target *treeformat.Entry) bool { return target.Conflicts == 0 && s.matchesNone(target) }
+	return descent{interval: interval, acceptsIntact: acceptsIntact, acceptsPartial: acceptsPartial, usesSections: true}
+}
+
+func (s *excursionSearch) addInterval(ctx context.Context, interval series.Interval, maxIntactCount uint64) error {
+	c := s.reader.newCursor(ctx, interval, nil)
+	c.descent = s.getDescent(interval, maxIntactCount)
+	return c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
 			return s.addSubtree(ctx, next.Entry)
 		}

@@ -46,6 +46,7 @@ type pendingStream struct {
 	state           RangeState
 	id              series.StreamID
 	maxSectionBytes int
+	prefetched      frontier
 	// lastSection serves the many short traversals of one query.
 	lastSection atomic.Pointer[section]
 }
@@ -56,10 +57,10 @@ type section struct {
 	reader   *Reader
 }
 
-func (s *StreamStore) openPendingStream(state RangeState, id series.StreamID, maxSectionBytes int) *Reader {
+func (s *StreamStore) openPendingStream(state RangeState, id series.StreamID, maxSectionBytes int, prefetched frontier) *Reader {
 	reader := s.OpenEmptyStream()
 	reader.ID = id
-	reader.pending = &pendingStream{store: s, state: state, id: id, maxSectionBytes: maxSectionBytes}
+	reader.pending = &pendingStream{store: s, state: state, id: id, maxSectionBytes: maxSectionBytes, prefetched: prefetched}
 	return reader
 }
 
@@ -68,7 +69,7 @@ func (r *Reader) WithMaxSectionBytes(sizeBytes int) *Reader {
 	if r.pending == nil {
 		return r
 	}
-	return r.Store.openPendingStream(r.pending.state, r.ID, sizeBytes)
+	return r.Store.openPendingStream(r.pending.state, r.ID, sizeBytes, r.pending.prefetched)
 }
 
 // LoadIdentities returns a state without pending mutations that has the same streams, but not their points.
@@ -151,6 +152,7 @@ func (p *pendingStream) loadSection(ctx context.Context, request SectionRequest)
 	} else if err != nil {
 		return loaded, err
 	}
+	loaded.reader.setPrefetched(p.prefetched)
 	p.lastSection.Store(new(loaded))
 	return loaded, nil
 }
@@ -161,6 +163,7 @@ func (c *Cursor) visitPendingPieces(end int64, visit func(*Piece) error) error {
 	return c.pending.visitSections(ctx, interval, false, func(next section) error {
 		inner := next.reader.newCursor(ctx, next.interval, c.acceptsIntact)
 		inner.isScan, inner.AcceptsBlocks, inner.readAhead = c.isScan, c.AcceptsBlocks, c.readAhead
+		inner.usesSections = c.usesSections // Another section can have a write within an entry that acceptsPartial selects.
 		inner.YieldsVersions, inner.skipsAgreement, inner.conflicts = c.YieldsVersions, c.skipsAgreement, c.conflicts
 		return inner.VisitPieces(next.interval.End, visit)
 	})

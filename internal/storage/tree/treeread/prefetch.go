@@ -32,7 +32,7 @@ func (c *Cursor) needsContent(target *treeformat.Entry) bool {
 		return false
 	}
 	someDeleted, allDeleted := c.Deletions.FindCoverage(&target.Summary, TreePriority)
-	return !allDeleted && (someDeleted || target.First < c.interval.Start || target.Last >= c.interval.End || !c.acceptsIntact(target))
+	return !allDeleted && (someDeleted || c.needsEntry(target))
 }
 
 // selectBatch returns the indexes of the parts to load together with the first.

@@ -3,6 +3,7 @@
 package treeread
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,11 +36,15 @@ type RangeState struct {
 // concurrent use. Missing or corrupt data is an error with series.CodeDataLoss.
 // A query stops at the first error of its emit function, and returns that error.
 type Reader struct {
-	Store   *StreamStore
-	ID      series.StreamID
-	root    treeformat.RangeRoot
-	Tops    []treeformat.Entry
-	Changes *Overlay
+	Store *StreamStore
+	ID    series.StreamID
+	root  *treeformat.RangeRoot
+	Tops  []treeformat.Entry
+	// LatestPoint describes the last point of Tops.
+	LatestPoint treeformat.LatestPoint
+	// prefetched replaces Tops where it covers a query.
+	prefetched frontier
+	Changes    *Overlay
 	// scanPoints is the read-ahead of Raw and RawBlocks, or 0 for the largest.
 	scanPoints uint64
 	// pending, if not nil, replaces root, tops and changes.
@@ -52,27 +57,57 @@ type Reader struct {
 // series.CodeNotFound. With state.Pending, only Reader.Stream reports an unknown stream.
 func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id series.StreamID) (*Reader, error) {
 	root, err := treeformat.ParseRoot(state.Root)
-	if root.Deferred.IsStored() {
-		state, err = s.PageDeferredDeltas(ctx, state, id)
-	}
 	if err != nil {
 		return nil, err
 	}
-	if state.Pending != nil {
-		return s.openPendingStream(state, id, DefaultMaxSectionBytes), nil
+	return s.openStream(ctx, state, id, &storedRange{root: root}, frontier{})
+}
+
+// storedRange is a parsed root. The readers of its streams share it.
+type storedRange struct {
+	root       treeformat.RangeRoot
+	isExamined bool
+	// catalog is valid if hasCatalog is set.
+	catalog    treeformat.Catalog
+	hasCatalog bool
+}
+
+// loadCatalog takes the catalog from the cache, if the store has one. openStream reports the failure of a read, where that matters.
+func (r *storedRange) loadCatalog(loader *treeload.Loader) {
+	if r.isExamined = true; loader.Store.Cache == nil {
+		catalog, err := loader.LoadCatalog(&r.root)
+		r.catalog, r.hasCatalog = catalog, err == nil
+	} else {
+		blob, isCached := treeload.GetCached[treeformat.CatalogBlob](loader.Store, &r.root.Catalog)
+		r.catalog, r.hasCatalog = blob.Streams, isCached
 	}
-	deltas, err := s.PrependDeferredDeltas(ctx, &root, id, state.Deltas[id])
-	if err != nil {
-		return nil, err
-	}
-	reader := &Reader{Store: s, ID: id, root: root, Changes: NewOverlay(deltas)}
-	if !reader.Changes.DeletesStream {
-		streams, err := s.NewLoader(ctx).LoadCatalog(&root)
-		if err != nil {
+}
+
+// openStream takes the parsed form of state.Root, and a frontier of the stream's tree in it or the zero value.
+func (s *StreamStore) openStream(ctx context.Context, state RangeState, id series.StreamID, stored *storedRange, prefetched frontier,
+) (_ *Reader, err error) {
+	if stored.root.Deferred.IsStored() {
+		if state, err = s.PageDeferredDeltas(ctx, state, id); err != nil {
 			return nil, err
 		}
-		if stored := streams.FindStream(id); stored != nil {
-			reader.Tops = stored.Tops
+	}
+	if state.Pending != nil {
+		return s.openPendingStream(state, id, DefaultMaxSectionBytes, prefetched), nil
+	}
+	deltas, err := s.PrependDeferredDeltas(ctx, &stored.root, id, state.Deltas[id])
+	if err != nil {
+		return nil, err
+	}
+	reader := &Reader{Store: s, ID: id, root: &stored.root, Changes: NewOverlay(deltas)}
+	if !reader.Changes.DeletesStream {
+		streams := stored.catalog
+		if !stored.hasCatalog {
+			if streams, err = s.NewLoader(ctx).LoadCatalog(&stored.root); err != nil {
+				return nil, err
+			}
+		}
+		if listed := streams.FindStream(id); listed != nil {
+			reader.Tops, reader.LatestPoint, reader.prefetched = listed.Tops, listed.Latest, prefetched
 			return reader, nil
 		}
 	}
@@ -80,6 +115,13 @@ func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id serie
 		return nil, series.Errorf(series.CodeNotFound, "stream %s does not exist", id)
 	}
 	return reader, nil
+}
+
+// setPrefetched has no effect if the mutations discard the stored tree.
+func (r *Reader) setPrefetched(prefetched frontier) {
+	if len(r.Tops) > 0 {
+		r.prefetched = prefetched
+	}
 }
 
 // ListStreams returns the streams of state that accept selects, in the order of
@@ -136,7 +178,7 @@ func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
 	if r.pending != nil {
 		return r.pending.readMetadata(ctx)
 	}
-	stored, err := r.Store.NewLoader(ctx).LoadMetadata(&r.root)
+	stored, err := r.Store.NewLoader(ctx).LoadMetadata(cmp.Or(r.root, new(treeformat.RangeRoot)))
 	if err != nil {
 		return series.Stream{}, err
 	}
@@ -146,7 +188,11 @@ func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
 
 func (r *Reader) newCursor(ctx context.Context, interval series.Interval, acceptsIntact func(*treeformat.Entry) bool) *Cursor {
 	c := NewCursor(r.Store.NewLoader(ctx), r.Changes, interval, acceptsIntact)
-	c.AddEntries(r.Tops)
+	if r.prefetched.covers(interval) {
+		c.addSource(&source{Layer: Layer{priority: TreePriority, Parts: r.prefetched.selectParts(interval)}})
+	} else {
+		c.AddEntries(r.Tops)
+	}
 	c.pending, c.conflicts = r.pending, r.conflicts
 	return c
 }
@@ -215,6 +261,9 @@ func (r *Reader) NearestWithConflict(ctx context.Context, time int64, direction 
 		return point, false, err
 	}
 	interval := series.Interval{Start: point.Time, End: point.Time + 1}
+	if r.LatestPoint.IsKnown && point.Time == r.Tops[len(r.Tops)-1].Last && len(r.Changes.SelectLayers(interval)) == 0 {
+		return series.Point{Time: point.Time, Value: r.LatestPoint.Value}, r.LatestPoint.HasConflict, nil
+	}
 	r, hasConflicts := r.WatchConflicts(interval)
 	err = r.Raw(ctx, interval, func(points series.Points) error {
 		point.Value = points.Values[0]
@@ -275,26 +324,36 @@ func (r *Reader) findTimeBefore(ctx context.Context, end int64) (time int64, fou
 	if r.pending != nil {
 		return r.pending.findTimeBefore(ctx, end)
 	}
-	latestWrite := series.MinTime
-	consider := func(candidate int64) {
-		if candidate < end {
-			latestWrite = max(latestWrite, candidate)
+	latestWrite, endsPart := series.MinTime, false
+	consider := func(candidate int64, isLast bool) {
+		if candidate < end && (candidate > latestWrite || candidate == latestWrite && isLast) {
+			latestWrite, endsPart = candidate, isLast
 		}
 	}
 	for index := range r.Tops {
-		consider(r.Tops[index].First)
-		consider(r.Tops[index].Last)
+		consider(r.Tops[index].First, false)
+		consider(r.Tops[index].Last, true)
+	}
+	for _, part := range r.prefetched.parts {
+		consider(part.First, false)
+		consider(part.Last, true)
 	}
 	for _, current := range r.Changes.Layers {
 		for _, chunk := range current.Parts {
-			consider(chunk.Last)
+			consider(chunk.Last, true)
 		}
 		if count, _ := slices.BinarySearch(current.Points.Times, end); count > 0 {
-			consider(current.Points.Times[count-1])
+			consider(current.Points.Times[count-1], true)
 		}
 	}
-	for _, interval := range []series.Interval{{Start: latestWrite, End: end}, {Start: series.MinTime, End: latestWrite}} {
-		err = r.newCursor(ctx, interval, acceptAll).VisitPieces(interval.End, func(next *Piece) error {
+	intervals := []series.Interval{{Start: latestWrite, End: end}, {Start: series.MinTime, End: latestWrite}}
+	if later := r.Changes.Deletions.skipBefore(latestWrite); endsPart && (len(later) == 0 || later[0].Start > latestWrite) {
+		time, found, intervals[0].Start = latestWrite, true, latestWrite+1 // That point exists, so its leaf need not be read.
+	}
+	for _, interval := range intervals {
+		c := r.newCursor(ctx, interval, acceptAll)
+		c.usesSections = true
+		err = c.VisitPieces(interval.End, func(next *Piece) error {
 			_, time = next.GetSpan()
 			found = true
 			return nil

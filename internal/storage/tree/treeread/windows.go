@@ -34,7 +34,10 @@ func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, wid
 	if width <= 0 {
 		return series.Errorf(series.CodeInvalid, "compute windows: width=%d, expected a positive number of nanoseconds", width)
 	}
-	partitions := r.partitionWindows(interval, uint64(width), uint64(min(expectedCount, maxPartitionedWindows)))
+	var partitions []series.Interval
+	if !r.prefetched.covers(interval) { // Otherwise the other streams of the query occupy the cores.
+		partitions = r.partitionWindows(interval, uint64(width), uint64(min(expectedCount, maxPartitionedWindows)))
+	}
 	if len(partitions) == 0 {
 		return r.scanWindows(ctx, interval, uint64(width), expectedCount, nil, emit)
 	}
@@ -88,6 +91,7 @@ func (r *Reader) partitionWindows(interval series.Interval, width, maxWindowCoun
 // level that has many. Each partition would otherwise read them, and wait for its own request.
 func (r *Reader) loadUpperNodes(ctx context.Context, interval series.Interval, width uint64) (map[treeformat.Pointer][]treeformat.Entry, error) {
 	c := r.newCursor(ctx, interval, windowGrid{interval.Start, width}.fitsInWindow)
+	c.usesSections = true
 	loaded := map[treeformat.Pointer][]treeformat.Entry{}
 	for level := c.appendParts(nil, r.Tops); ; {
 		var nodes []*treeformat.Entry
@@ -160,7 +164,7 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		return err
 	}
 	c := r.newCursor(ctx, interval, grid.fitsInWindow)
-	c.Loader.Prefetched = upperNodes
+	c.Loader.Prefetched, c.usesSections = upperNodes, true
 	querySpan := uint64(interval.End - interval.Start)
 	if overflow, span := bits.Mul64(width, uint64(expectedCount)+1); overflow == 0 {
 		c.readAhead.span = span

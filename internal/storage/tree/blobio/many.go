@@ -1,0 +1,63 @@
+package blobio
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The limits of ReadMany. A request costs a node as much CPU time as several maxSharedGapBytes.
+const (
+	maxManyReadBytes = 2 << 20
+	maxManyRequests  = 1024
+	// A request in progress counts as at least minRequestBytes of responseBytes.
+	minRequestBytes = 64 << 10
+)
+
+// responseBytes bounds the memory of the responses that the calls of ReadMany in this process await or hold.
+var responseBytes = semaphore.NewWeighted(192 << 20)
+
+// ReadMany calls consume with the index and the checked bytes of each of blobs that is intact. The calls are
+// concurrent tasks of package admission. The bytes are a part of a large response, which consume must not retain.
+func (s *Source) ReadMany(ctx context.Context, blobs []*Pointer, consume func(index int, data []byte)) error {
+	if len(blobs) == 0 {
+		return nil
+	}
+	admission.Release(ctx)
+	group, groupContext := s.Executor.NewGroupWithContext(admission.WithoutTask(ctx))
+	group.SetLimit(maxManyRequests)
+	requests, class := planRequests(blobs, maxSharedGapBytes, maxManyReadBytes), admission.Query
+	if len(requests) > DefaultConcurrentReads {
+		class = admission.Bulk
+	}
+	for _, request := range requests {
+		group.Go(func() error {
+			sizeBytes := min(max(int64(request.Length), minRequestBytes), maxManyReadBytes)
+			if err := responseBytes.Acquire(groupContext, sizeBytes); err != nil {
+				return err
+			}
+			defer responseBytes.Release(sizeBytes)
+			data, err := s.ReadRange(groupContext, &request.Pointer)
+			if series.HasCode(err, series.CodeDataLoss) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			return admission.RunInClass(groupContext, class, func(context.Context) error {
+				for _, index := range request.blobIndexes {
+					if blob := request.SliceBlob(data, blobs[index]); CheckBlob(blobs[index], blob) == nil {
+						consume(index, blob)
+					}
+				}
+				return nil
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return admission.Yield(ctx)
+}
