@@ -106,6 +106,7 @@ linters:
             - github.com/phasordb/phasordb/internal/storage
             - github.com/phasordb/phasordb/internal/journal
             - github.com/phasordb/phasordb/internal/control
+            - github.com/phasordb/phasordb/internal/query
         gateway:
           list-mode: lax
           files: ["${base-path}/internal/gateway/**", "!$test"]
@@ -118,7 +119,7 @@ linters:
             - github.com/phasordb/phasordb/internal/formats
             - github.com/phasordb/phasordb/client$
             - github.com/phasordb/phasordb/internal/journal/record
-            - github.com/phasordb/phasordb/internal/query/quantity
+            - github.com/phasordb/phasordb/internal/query
         input:
           list-mode: lax
           files: ["${base-path}/internal/{collector,importer}/**", "!$test"]
@@ -148,6 +149,7 @@ linters:
             - github.com/phasordb/phasordb/internal/server
             - github.com/phasordb/phasordb/client$
             - github.com/phasordb/phasordb/internal/gateway
+            - github.com/phasordb/phasordb/internal/query/source
         dev:
           list-mode: lax
           files: ["${base-path}/internal/dev/**", "!$test"]

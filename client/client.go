@@ -12,9 +12,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/query"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -51,17 +53,11 @@ type Client struct {
 	queryServices *sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
 	callPacers    *sync.Map // From address to *callPacer.
 	verifiedNames *verifiedNames
-	// hasOwnStatusReply says that an owner has reported formernames.OwnStatusStreams, which the routes may lack.
-	hasOwnStatusReply *atomic.Bool
-	// snapshot is set in a result of OpenSnapshot, which shares all other fields.
-	snapshot series.Snapshot
-	// usesArithmeticMeans is set in a result of WithArithmeticMeans, and keepsFlaggedSamples in one of WithFlaggedSamples.
-	usesArithmeticMeans, keepsFlaggedSamples bool
-	// omitsFlaggedPoints is set in a result of WithoutFlaggedSamples.
-	omitsFlaggedPoints bool
-	// run is set in a result of WithRun, and observeConflict in one of WithConflictObserver.
-	run             *series.RunID
-	observeConflict func(series.StreamID)
+	hints         *query.Hints
+	// A view, such as a result of OpenSnapshot, has other options in reader, and shares the fields above.
+	reader source.Reader
+	// keepsFlaggedSamples is set in a result of WithFlaggedSamples, and omitsFlaggedPoints in one of WithoutFlaggedSamples.
+	keepsFlaggedSamples, omitsFlaggedPoints bool
 }
 
 // Owner identifies a storage node.
@@ -89,7 +85,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 		}
 	}
 	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map), verifiedNames: new(verifiedNames)}
-	c.hasOwnStatusReply = new(atomic.Bool)
+	c.reader, c.hints = source.NewReader(task.System, queryRouter{c}), new(query.Hints)
 	c.dialer.SetDialFunc(options.DialContext)
 	c.dialer.DetectGateway(ctx)
 	c.dialer.DetectMismatchObserver(ctx)
@@ -108,7 +104,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 // Close releases the connections, and closes the Client's Writers. Pending
 // and later operations fail with ErrClosed. It does nothing on a result of OpenSnapshot.
 func (c *Client) Close() {
-	if c.snapshot.ID != 0 {
+	if c.reader.Snapshot.ID != 0 {
 		return
 	}
 	c.cancel()

@@ -12,69 +12,10 @@ import (
 
 const (
 	// listingTimeout is the time for which a call waits for the nodes to list the former names after a finalization.
-	listingTimeout      = 10 * time.Second
-	maxVerifiedNames    = 100_000
-	keyedStreamsVersion = 8
-	creationTimeout     = 30 * time.Second
+	listingTimeout   = 10 * time.Second
+	maxVerifiedNames = 100_000
+	creationTimeout  = 30 * time.Second
 )
-
-// ResolveName returns the stream that name identifies, without any I/O. That is series.Named(name), unless
-// a release up to 0.4.0 has stored a stream called name, which then keeps its ID. Unless SupportsPlacementKeys is true,
-// every name with a placement key is taken for one of those, and none with the suffix @UUID; ResolveNames is always exact.
-func (c *Client) ResolveName(name string) series.Stream {
-	stream := series.Named(name)
-	if series.IsPlainName(name) {
-		return stream
-	}
-	record := c.routes.getTable().formerNames
-	if _, _, hasID := series.CutIDSuffix(name); record.ContainsName(name) || !hasID && record.GetPhase() != formernames.Listed {
-		stream.ID = series.LiteralID(name)
-	}
-	return stream
-}
-
-// ResolveNames is ResolveName for each of names. But until the cluster has listed the names that a release
-// up to 0.4.0 has stored, it asks whether each one with a placement key or the suffix @UUID is among them.
-func (c *Client) ResolveNames(ctx context.Context, names []string) ([]series.Stream, error) {
-	phase := c.routes.getTable().formerNames.GetPhase()
-	streams := make([]series.Stream, len(names))
-	var indexes []int
-	var literalIDs []series.StreamID
-	for index, name := range names {
-		_, _, hasID := series.CutIDSuffix(name)
-		if phase == formernames.Listed || phase == formernames.TooMany && !hasID || series.IsPlainName(name) {
-			streams[index] = c.ResolveName(name)
-			continue
-		}
-		streams[index], indexes, literalIDs = series.Named(name), append(indexes, index), append(literalIDs, series.LiteralID(name))
-	}
-	stored, err := c.describeStored(ctx, literalIDs)
-	for position, stream := range stored {
-		if stream != nil {
-			streams[indexes[position]].ID = stream.ID
-		}
-	}
-	return streams, err
-}
-
-// nameListedStream is series.Stream.WithCanonicalName, but a stream that a release up to 0.4.0 has stored keeps a name that resolves to it.
-func (c *Client) nameListedStream(stream series.Stream) series.Stream {
-	if stream.Name = stream.BaseName(); formernames.IsFormer(stream) && c.ResolveName(stream.Name).ID == stream.ID {
-		return stream
-	}
-	return stream.WithCanonicalName()
-}
-
-// MayHaveFormerOwnIDs reports whether a release up to 0.4.0 may have stored a stream with an ID of its own, which it found by NAME alone.
-func (c *Client) MayHaveFormerOwnIDs() bool {
-	return c.routes.getTable().formerNames.MayHave(formernames.OwnIDs)
-}
-
-// MayHaveOwnStatusStreams reports whether the cluster may have a status stream with an ID of its own.
-// The result covers every write that was acknowledged before the start of a completed query of c.
-func (c *Client) MayHaveOwnStatusStreams() bool {
-	return c.hasOwnStatusReply.Load() || c.routes.getTable().formerNames.MayHave(formernames.OwnStatusStreams)
-}
 
 // MayHaveInfluxOrganizations reports whether a release up to 0.4.0 may have stored a stream of an InfluxDB organization.
 func (c *Client) MayHaveInfluxOrganizations() bool {
@@ -84,29 +25,6 @@ func (c *Client) MayHaveInfluxOrganizations() bool {
 // SupportsPlacementKeys reports whether new streams can have names of the forms KEY::REST and NAME@UUID. That needs format version 5.
 func (c *Client) SupportsPlacementKeys() bool {
 	return c.routes.getTable().formerNames.GetPhase() == formernames.Listed
-}
-
-// checkReadIDs fails for an unknown ID whose name may be that of a stream of release 0.4.0, which would otherwise seem empty.
-func (c *Client) checkReadIDs(ctx context.Context, ids []series.StreamID) error {
-	record := c.routes.getTable().formerNames
-	isListed := record.GetPhase() == formernames.Listed
-	if isListed && record.CountNames() == 0 {
-		return nil
-	}
-	doubtful := slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool {
-		return !record.Contains(id) && (isListed || id.Version() != keyedStreamsVersion)
-	})
-	stored, err := c.describeStored(ctx, doubtful)
-	index := slices.Index(stored, nil)
-	switch {
-	case index < 0:
-		return err
-	case record.GetPhase() < formernames.Listed:
-		return formernames.NewPendingError(doubtful[index].String())
-	default:
-		return series.Errorf(series.CodeNotFound, "stream %s does not exist, but release 0.4.0 has stored one with its name and another ID; "+
-			"list the streams, and use the name NAME@UUID", doubtful[index])
-	}
 }
 
 // verifiedNames has the names whose streams are known to exist, with their IDs. It is safe for concurrent use.
@@ -254,7 +172,7 @@ func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, strea
 			ids = append(ids, series.LiteralID(stream.Name))
 		}
 	}
-	stored, err := c.WithSnapshot(series.Snapshot{}).describeStored(ctx, ids)
+	stored, err := c.reader.WithSnapshot(series.Snapshot{}).DescribeStored(ctx, ids)
 	if series.HasCode(err, series.CodeForbidden) {
 		index := slices.IndexFunc(streams, func(stream *series.Stream) bool { return stream.BaseName() != stream.Name })
 		if index >= 0 && phase >= formernames.Listed {

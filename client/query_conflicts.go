@@ -9,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/series"
 )
@@ -18,7 +19,7 @@ import (
 // concurrently and repeatedly. The result shares the connections of c, and is closed with c.
 func (c *Client) WithConflictObserver(observe func(series.StreamID)) *Client {
 	view := *c
-	view.observeConflict = observe
+	view.reader.ObserveConflict = observe
 	return &view
 }
 
@@ -27,64 +28,23 @@ func (c *Client) WithConflictObserver(observe func(series.StreamID)) *Client {
 // The result shares the connections of c, and is closed with c.
 func (c *Client) WithRun(run series.RunID) *Client {
 	view := *c
-	view.run = &run
+	view.reader.Run = &run
 	return &view
-}
-
-// selectRun returns query, restricted to the run of WithRun.
-func (c *Client) selectRun(query *pb.QueryRequest) (*pb.QueryRequest, error) {
-	switch {
-	case c.run == nil || query.GetDescribe() != nil:
-		return query, nil
-	case query.GetRaw() == nil:
-		return nil, series.Errorf(series.CodeInvalid, "only raw queries can select a run (run=%s)", c.run)
-	default:
-		return &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{AcceptsBlocks: true, Run: c.run[:]}}}, nil
-	}
-}
-
-// interpretRuns completes a received page of the stream id.
-func (c *Client) interpretRuns(query *pb.QueryRequest, id series.StreamID, page *pb.Page) {
-	if page.HasConflicts && c.observeConflict != nil {
-		c.observeConflict(id)
-	}
-	// A node of release 0.4.0 ignores the run. It serves only at format version 4, where all points are ordinary.
-	if query.GetRaw() != nil && c.run != nil && !c.run.IsZero() && !page.IsRunSelected {
-		page.Chunks, page.Remainder = nil, nil
-	}
-}
-
-func newConflictQuery(subject pb.QueryRequest_Describe_Subject) *pb.QueryRequest {
-	return &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{Subject: subject}}}
 }
 
 // HasConflicts reports, for each of ids, whether runs have different values at a time in interval. Summaries usually answer it.
 func (c *Client) HasConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]bool, error) {
-	pages, err := c.fetchSinglePages(ctx, newConflictQuery(pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS), ids, interval)
-	if err != nil {
-		return nil, err
-	}
-	results := make([]bool, len(ids))
-	for index, page := range pages {
-		results[index] = page.HasConflicts
-	}
-	return results, nil
-}
-
-// Conflicts returns, for each of ids and in time order, where runs have different values in interval.
-func (c *Client) Conflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([][]series.Conflict, error) {
-	return collectParts(c.ScanConflicts(ctx, ids, interval), len(ids))
+	return c.reader.HasConflicts(ctx, ids, interval)
 }
 
 // ScanConflicts yields the result of Conflicts as ScanWindows does.
 func (c *Client) ScanConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[[]series.Conflict], error] {
-	pages := c.scanPages(ctx, newConflictQuery(pb.QueryRequest_Describe_SUBJECT_CONFLICTS), ids, interval)
-	return convertPages(pages, func(page *pb.Page) (conflicts []series.Conflict, _ error) {
-		for _, conflict := range page.Conflicts {
-			conflicts = append(conflicts, conflict.ToSeries())
-		}
-		return conflicts, nil
-	})
+	return c.reader.ScanConflicts(ctx, ids, interval)
+}
+
+// Conflicts returns, for each of ids and in time order, where runs have different values in interval.
+func (c *Client) Conflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([][]series.Conflict, error) {
+	return source.CollectParts(c.ScanConflicts(ctx, ids, interval), len(ids))
 }
 
 // PreferRun makes queries return the values of run wherever it is part of a conflict of one of ids in interval.
@@ -92,8 +52,8 @@ func (c *Client) ScanConflicts(ctx context.Context, ids []series.StreamID, inter
 // so every version stays readable. Pass all channels of a device together, so that they keep returning the same frames.
 // A concurrent write or deletion takes effect as if it had followed the call. After an error, a part may be preferred, and the call can be repeated.
 func (c *Client) PreferRun(ctx context.Context, ids []series.StreamID, interval series.Interval, run series.RunID) (pointCount uint64, _ error) {
-	if c.snapshot.ID != 0 {
-		return 0, series.Errorf(series.CodeInvalid, "snapshot %q is read-only", c.snapshot.Name)
+	if c.reader.Snapshot.ID != 0 {
+		return 0, series.Errorf(series.CodeInvalid, "snapshot %q is read-only", c.reader.Snapshot.Name)
 	}
 	intervals, lowest, err := c.findConflictsOfRun(ctx, ids, interval, run)
 	if err != nil {

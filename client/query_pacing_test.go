@@ -28,7 +28,7 @@ func TestConcurrencyOfQueriesToOneNodeRisesGradually(t *testing.T) {
 		var sentCount atomic.Int64
 		responses := make(chan struct{})
 		startCalls := func(ctx context.Context, rangeIndex uint32, count int) {
-			call := &routedCall{c, []uint32{rangeIndex}, func(ctx context.Context, _ pbconnect.QueryServiceClient, _ []int) error {
+			call := &routedCall{client: c, ranges: []uint32{rangeIndex}, send: func(ctx context.Context, _ pbconnect.QueryServiceClient, _ []int) error {
 				sentCount.Add(1)
 				select {
 				case <-responses:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,10 +10,12 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -31,6 +34,41 @@ type routedCall struct {
 	// send makes the RPC for the items with the given indexes. Calls are
 	// concurrent, and a failed one must have no effect.
 	send func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error
+	// maxItemCount is 0 for pb.MaxQueryTargets.
+	maxItemCount int
+}
+
+// queryRouter implements source.Router.
+type queryRouter struct{ client *Client }
+
+func (r queryRouter) RangeCount() int { return r.client.RangeCount() }
+
+func (r queryRouter) GetFormerNames() formernames.Record {
+	return r.client.routes.getTable().formerNames
+}
+
+func (r queryRouter) CallOwners(ctx context.Context, call source.Call) error {
+	routed := routedCall{client: r.client, ranges: call.Ranges, maxItemCount: call.MaxItemCount}
+	routed.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
+		return call.Send(ctx, service, indexes)
+	}
+	return routed.run(ctx)
+}
+
+// callAllRanges is a routedCall with one item for each range.
+func (c *Client) callAllRanges(ctx context.Context, send func(context.Context, pbconnect.QueryServiceClient, []uint32) error) error {
+	call := routedCall{client: c, ranges: make([]uint32, c.RangeCount())}
+	for index := range call.ranges {
+		call.ranges[index] = uint32(index)
+	}
+	call.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
+		ranges := make([]uint32, len(indexes))
+		for position, index := range indexes {
+			ranges[position] = uint32(index)
+		}
+		return send(ctx, service, ranges)
+	}
+	return call.run(ctx)
 }
 
 // run returns nil once send has succeeded exactly once for each item.
@@ -41,18 +79,15 @@ func (r *routedCall) run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	defer context.AfterFunc(r.client.ctx, cancel)()
-	indexes := make([]int, len(r.ranges))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	return r.complete(ctx, indexes)
+	return r.complete(ctx, source.Call{Ranges: r.ranges}.ListIndexes())
 }
 
 func (r *routedCall) complete(ctx context.Context, indexes []int) error {
 	var failure *series.Error
 	for failureCount := 1; ; failureCount++ {
 		table := r.client.routes.getTable()
-		if groups := r.groupByOwner(table, indexes); len(groups) != 1 {
+		call := source.Call{Ranges: r.ranges, MaxItemCount: cmp.Or(r.maxItemCount, pb.MaxQueryTargets)}
+		if groups := source.GroupByOwner(call, indexes, table.addressOf); len(groups) != 1 {
 			calls, ctx := errgroup.WithContext(ctx)
 			calls.SetLimit(maxConcurrentCalls)
 			for _, group := range groups {
@@ -86,18 +121,6 @@ func (r *routedCall) complete(ctx context.Context, indexes []int) error {
 				r.ranges[indexes[0]], ctx.Err(), failure.Message)
 		}
 	}
-}
-
-func (r *routedCall) groupByOwner(table *routeTable, indexes []int) (groups [][]int) {
-	byAddress := map[string][]int{}
-	for _, index := range indexes {
-		address := table.addressOf(r.ranges[index])
-		byAddress[address] = append(byAddress[address], index)
-	}
-	for _, owned := range byAddress {
-		groups = slices.AppendSeq(groups, slices.Chunk(owned, pb.MaxQueryTargets))
-	}
-	return groups
 }
 
 func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []int) error {

@@ -2,60 +2,53 @@ package client
 
 import (
 	"context"
-	"math"
-	"slices"
-	"sync"
+	"iter"
 
-	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
 )
+
+// ResolveName returns the stream that name identifies, without any I/O. That is series.Named(name), unless
+// a release up to 0.4.0 has stored a stream called name, which then keeps its ID. Unless SupportsPlacementKeys is true,
+// every name with a placement key is taken for one of those, and none with the suffix @UUID; ResolveNames is always exact.
+func (c *Client) ResolveName(name string) series.Stream {
+	return c.reader.ResolveName(name)
+}
+
+// ResolveNames is ResolveName for each of names. But until the cluster has listed the names that a release
+// up to 0.4.0 has stored, it asks whether each one with a placement key or the suffix @UUID is among them.
+func (c *Client) ResolveNames(ctx context.Context, names []string) ([]series.Stream, error) {
+	return c.reader.ResolveNames(ctx, names)
+}
+
+// MayHaveOwnStatusStreams reports whether the cluster may have a status stream with an ID of its own.
+// The result covers every write that was acknowledged before the start of a completed query of c.
+func (c *Client) MayHaveOwnStatusStreams() bool {
+	return c.reader.MayHaveOwnStatusStreams()
+}
 
 // Describe returns the metadata of each of ids, or nil for an unknown stream.
 // Like every result, a stream has its canonical name, which series.IDFromName resolves to its ID.
 func (c *Client) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	keyedIDs := slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool { return id.Version() != keyedStreamsVersion })
-	if err := c.checkReadIDs(ctx, keyedIDs); err != nil {
-		return nil, err
-	}
-	return c.describeStored(ctx, ids)
-}
-
-// describeStored is Describe without checkReadIDs.
-func (c *Client) describeStored(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	cursors := newCursors(ids, series.AllTime)
-	if err := c.fetchUncheckedPages(ctx, &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{}}}, cursors, 0); err != nil {
-		return nil, err
-	}
-	streams := make([]*series.Stream, len(ids))
-	for index, current := range cursors {
-		if stream := current.pages[0].Stream; stream != nil {
-			streams[index] = new(c.nameListedStream(stream.ToSeries()))
-		}
-	}
-	return streams, nil
+	return c.reader.Describe(ctx, ids)
 }
 
 // FindStreams returns the first limit streams that match filter, in the order
 // of series.CompareStreams, and the number of all matches. A limit of 0 is unlimited.
 func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, err error) {
-	return c.SearchStreams(ctx, "", filter, limit)
+	return c.reader.FindStreams(ctx, filter, limit)
 }
 
 // SearchStreams is FindStreams for the streams that also have each word of search
 // in their name or in a tag value, in any letter case.
 func (c *Client) SearchStreams(ctx context.Context, search string, filter series.StreamFilter, limit int,
 ) (streams []series.Stream, matchCount int, err error) {
-	return c.listStreams(ctx, search, filter, limit, listOptions{})
+	return c.reader.ListStreams(ctx, filter, limit, source.ListOptions{Search: search})
 }
 
 // FindStreamsWithOwnIDs is FindStreams for the streams whose IDs are not the series.LiteralID of their names.
 func (c *Client) FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error) {
-	streams, _, err := c.listStreams(ctx, "", filter, limit, listOptions{onlyOwnIDs: true})
-	return streams, err
+	return c.reader.FindStreamsWithOwnIDs(ctx, filter, limit)
 }
 
 // SearchDeletedStreams is SearchStreams for the streams that were deleted after the snapshot called since. They have no tags,
@@ -66,85 +59,53 @@ func (c *Client) SearchDeletedStreams(ctx context.Context, since, search string,
 	if err != nil {
 		return nil, 0, err
 	}
-	return c.listStreams(ctx, search, filter, limit, listOptions{deletedSince: origin.ID})
-}
-
-type listOptions struct {
-	deletedSince series.SnapshotID
-	onlyOwnIDs   bool
-	literalIDs   [][]byte
-}
-
-func (c *Client) listStreams(ctx context.Context, search string, filter series.StreamFilter, limit int, options listOptions,
-) (streams []series.Stream, matchCount int, err error) {
-	if limit < 0 || limit > math.MaxInt32 {
-		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
-	}
-	if err := filter.ValidateComparisons(); err != nil {
-		return nil, 0, err
-	}
-	after := series.Stream{ID: filter.After.ID, Name: filter.After.BaseName()}
-	var mutex sync.Mutex
-	mayIgnoreOptions := false
-	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
-		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
-			Search: search, After: pb.NewStream(after), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID),
-			DeletedSince: uint64(options.deletedSince), OnlyOwnIds: options.onlyOwnIDs, LiteralIds: options.literalIDs,
-			Comparisons: pb.NewTagComparisons(filter.Comparisons)}
-		response, err := service.ListStreams(ctx, request)
-		if err != nil {
-			return err
-		}
-		if search != "" && !response.SupportsSearch {
-			return series.Errorf(series.CodeInvalid, "a node has ignored search=%q; upgrade the servers", search)
-		}
-		if len(filter.Comparisons) > 0 && !response.SupportsComparisons {
-			return series.Errorf(series.CodeInvalid, "a node has ignored the tag %q; upgrade the servers", filter.Comparisons[0])
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		mayIgnoreOptions = mayIgnoreOptions || !response.SupportsComparisons // A reply of 0.4.0 looks like that of an older node.
-		for _, stream := range response.Streams {
-			streams = append(streams, c.nameListedStream(stream.ToSeries()))
-		}
-		if matchCount += int(response.MatchCount); limit > 0 && len(streams) > 4*limit {
-			streams = series.SortStreams(streams, limit)
-		}
-		return nil
-	})
-	if err == nil && mayIgnoreOptions && options.deletedSince != 0 {
+	hasOldNode := false
+	streams, matchCount, err = c.reader.ListStreams(ctx, filter, limit, source.ListOptions{Search: search, DeletedSince: origin.ID, ObserveOldNode: func() { hasOldNode = true }})
+	if err == nil && hasOldNode {
 		err = c.requireSupportedServers(ctx)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	return series.SortStreams(streams, limit), matchCount, nil
+	return streams, matchCount, nil
 }
-
-var errOutdatedServers = series.Errorf(series.CodeInvalid, "this query needs servers of release 0.4.0 or later; upgrade and finalize the cluster")
 
 // requireSupportedServers fails unless the format version excludes every node before 0.4.0.
 func (c *Client) requireSupportedServers(ctx context.Context) error {
 	const formatVersionOfRelease = 4
 	status, err := c.Status(ctx)
 	if err == nil && status.FormatVersion < formatVersionOfRelease {
-		return errOutdatedServers
+		return source.ErrOutdatedServers
 	}
 	return err
 }
 
-// callAllRanges is a routedCall with one item for each range.
-func (c *Client) callAllRanges(ctx context.Context, send func(context.Context, pbconnect.QueryServiceClient, []uint32) error) error {
-	call := routedCall{client: c, ranges: make([]uint32, c.RangeCount())}
-	for index := range call.ranges {
-		call.ranges[index] = uint32(index)
-	}
-	call.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
-		ranges := make([]uint32, len(indexes))
-		for position, index := range indexes {
-			ranges[position] = uint32(index)
+// Changes returns, for each of ids, disjoint intervals in time order that cover every write and deletion in
+// interval since the snapshot called since. They can also contain unchanged points. On the result
+// of OpenSnapshot, it returns the changes up to that snapshot, which must be a later and a whole one.
+// A stream whose tags have changed has all of interval.
+func (c *Client) Changes(ctx context.Context, ids []series.StreamID, interval series.Interval, since string) ([][]series.Interval, error) {
+	return source.CollectParts(c.ScanChanges(ctx, ids, interval, since), len(ids))
+}
+
+// ScanChanges yields the result of Changes as ScanWindows does.
+func (c *Client) ScanChanges(ctx context.Context, ids []series.StreamID, interval series.Interval, since string) iter.Seq2[Part[[]series.Interval], error] {
+	return func(yield func(Part[[]series.Interval], error) bool) {
+		origin, err := c.GetSnapshot(ctx, since)
+		if err != nil {
+			yield(Part[[]series.Interval]{}, err)
+			return
 		}
-		return send(ctx, service, ranges)
+		c.reader.ScanChanges(ctx, ids, interval, origin)(yield)
 	}
-	return call.run(ctx)
+}
+
+// ListChangedTags returns, for each of ids, the sorted keys of the tags that differ from those
+// in the snapshot called since. A stream that is absent from either version has none.
+func (c *Client) ListChangedTags(ctx context.Context, ids []series.StreamID, since string) ([][]string, error) {
+	origin, err := c.GetSnapshot(ctx, since)
+	if err != nil {
+		return nil, err
+	}
+	return c.reader.ListChangedTags(ctx, ids, origin)
 }

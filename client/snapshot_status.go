@@ -16,7 +16,7 @@ const (
 )
 
 // ReadsPartialSnapshot reports whether the queries of c read a partial snapshot.
-func (c *Client) ReadsPartialSnapshot() bool { return c.snapshot.IsPartial }
+func (c *Client) ReadsPartialSnapshot() bool { return c.reader.Snapshot.IsPartial }
 
 // addStatusStreams returns a selection that also has the status streams of the selected ones,
 // without which an analysis of the snapshot would take flagged samples for measurements.
@@ -36,11 +36,11 @@ func (c *Client) addStatusStreams(ctx context.Context, selection series.Snapshot
 		for _, stream := range streams {
 			isSelected[stream.ID] = true
 		}
-		ids, err := quantity.ListStatusIDs(ctx, live, streams)
+		ids, err := quantity.ListStatusIDs(ctx, live.reader, streams)
 		if err != nil {
 			return err
 		}
-		partIDs, err := quantity.ListOtherPartIDs(ctx, live, streams)
+		partIDs, err := quantity.ListOtherPartIDs(ctx, live.reader, streams)
 		for _, id := range append(ids, partIDs...) {
 			isStatus[id] = true
 		}

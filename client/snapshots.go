@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -84,24 +83,14 @@ func (c *Client) OpenSnapshot(ctx context.Context, name string) (*Client, error)
 // WithSnapshot is OpenSnapshot for a result of CreateSnapshot, GetSnapshot or ListSnapshots.
 func (c *Client) WithSnapshot(snapshot series.Snapshot) *Client {
 	view := *c
-	view.snapshot = snapshot
+	view.reader.Snapshot = snapshot
 	return &view
 }
 
 // CheckCoverage returns an error with series.CodeInvalid if c reads a partial snapshot, and interval
 // extends beyond that of the snapshot. A bound of series.AllTime stands for the snapshot's bound.
 func (c *Client) CheckCoverage(interval series.Interval) error {
-	held := c.snapshot.Interval
-	isOutside := func(bound int64) bool {
-		return bound != series.MinTime && bound != series.EndOfTime && (bound < held.Start || bound > held.End)
-	}
-	isDisjoint := interval.Start >= held.End || interval.End <= held.Start
-	if !c.snapshot.IsPartial || !isOutside(interval.Start) && !isOutside(interval.End) && !isDisjoint {
-		return nil
-	}
-	formatTime := func(bound int64) string { return time.Unix(0, bound).UTC().Format(time.RFC3339Nano) }
-	return series.Errorf(series.CodeInvalid, "the interval of the query exceeds that of the partial snapshot %q, which has start=%s end=%s",
-		c.snapshot.Name, formatTime(held.Start), formatTime(held.End))
+	return c.reader.CheckCoverage(interval)
 }
 
 func callSnapshotService[Request, Response any](ctx context.Context, c *Client,

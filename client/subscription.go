@@ -38,7 +38,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if comparisons := options.Filter.Comparisons; len(comparisons) > 0 && len(options.IDs) == 0 {
 		return nil, series.Errorf(series.CodeInvalid, "tag %.64q: a subscription cannot select by a comparison; list the streams, or use KEY=VALUE", comparisons[0])
 	}
-	if err := c.checkReadIDs(ctx, options.IDs); err != nil {
+	if err := c.reader.CheckReadIDs(ctx, options.IDs); err != nil {
 		return nil, err
 	}
 	lifetime, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -51,7 +51,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	s.subscriber, err = subscriber.Start(lifetime, subscriber.Config{
 		Scheduler: task.System, ClusterID: c.routes.getClusterID(),
 		WatchRoutes: c.watchRoutes, Subscribe: c.subscribeToOwner, OnFailure: c.handleSubscriptionFailure,
-		IDs: options.IDs, Filter: options.Filter, Cursor: options.Cursor, NameStream: c.nameListedStream,
+		IDs: options.IDs, Filter: options.Filter, Cursor: options.Cursor, NameStream: c.reader.NameListedStream,
 	})
 	if err == nil {
 		ctx, cancelStart := context.WithTimeout(ctx, pageTimeout)

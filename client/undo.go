@@ -44,7 +44,7 @@ func (c *Client) ListDeletions(ctx context.Context, filter series.DeletionFilter
 		}
 		for _, deletion := range response.GetDeletions() {
 			listed := deletion.ToSeries()
-			listed.Stream = c.nameListedStream(listed.Stream)
+			listed.Stream = c.reader.NameListedStream(listed.Stream)
 			deletions = append(deletions, listed)
 		}
 		return err

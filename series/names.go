@@ -17,6 +17,9 @@ const (
 // nameNamespace is the UUIDv5 namespace of stream names. Stored data depends on it.
 var nameNamespace = uuid.MustParse("6f1d5c0e-8a47-4b52-9c3e-70686173726f")
 
+// KeyedIDVersion is the UUID version of the ID of a name with a placement key.
+const KeyedIDVersion = 8
+
 // IDFromName returns the ID of the stream called name. Stored data depends on this function.
 //
 //   - NAME@UUID has that UUID.

@@ -5,6 +5,6 @@ type Part[T any] struct {
 	// StreamIndex is the index of the stream in the argument of the query.
 	StreamIndex int
 	Data        T
-	// Warnings is set only by a scan of windows or excursions.
+	// Warnings is set only by a scan that applies status words.
 	Warnings []Warning
 }

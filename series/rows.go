@@ -16,3 +16,26 @@ type Cells struct {
 
 // IsPresent reports whether the column has a value in row.
 func (c Cells) IsPresent(row int) bool { return c.Present == nil || c.Present[row] }
+
+// Batch has the rows of several streams, one stream after another. The rows of each are in time order, and no cell is absent.
+type Batch struct {
+	Rows
+	Segments []Segment
+}
+
+// Segment is the rows of one stream in a Batch. They start at the end of the previous segment.
+type Segment struct {
+	StreamIndex int
+	End         int
+}
+
+// ExtendSegments returns segments in which the further rows up to end belong to the stream with streamIndex.
+func ExtendSegments(segments []Segment, streamIndex, end int) []Segment {
+	if last := len(segments) - 1; last >= 0 && segments[last].StreamIndex == streamIndex {
+		segments = segments[:last]
+	}
+	return append(segments, Segment{streamIndex, end})
+}
+
+// ToRows returns p as one column. It shares memory with p.
+func (p Points) ToRows() Rows { return Rows{Times: p.Times, Columns: []Cells{{Values: p.Values}}} }

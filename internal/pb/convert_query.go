@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -12,6 +13,8 @@ import (
 const (
 	// MaxQueryTargets is the largest number of streams or ranges in a call.
 	MaxQueryTargets = 128
+	// MaxBatchTargets replaces MaxQueryTargets in Query and ListStreams, on nodes after release 0.4.0.
+	MaxBatchTargets = 2048
 	// MaxResponseBytes bounds the product of page_bytes and the number of targets.
 	MaxResponseBytes = 8 << 20
 	// MaxReportedGaps bounds the product of max_gaps and the number of streams.
@@ -65,9 +68,45 @@ func (x *QueryRequest_Excursions) ToSeries() series.Threshold {
 	}
 }
 
-// NewWarning converts warning to its message.
-func NewWarning(warning series.Warning) *Warning {
-	return &Warning{Code: string(warning.Code), Name: warning.Name, Count: warning.Count, Message: warning.Message}
+// NewWarnings converts warnings to their messages.
+func NewWarnings(warnings []series.Warning) (messages []*Warning) {
+	for _, warning := range warnings {
+		messages = append(messages, &Warning{Code: string(warning.Code), Name: warning.Name, Count: warning.Count, Message: warning.Message})
+	}
+	return messages
+}
+
+// ToWarnings is the inverse of NewWarnings.
+func ToWarnings(messages []*Warning) (warnings []series.Warning) {
+	for _, message := range messages {
+		warnings = append(warnings, series.Warning{Code: series.WarningCode(message.Code), Name: message.Name, Count: message.Count, Message: message.Message})
+	}
+	return warnings
+}
+
+// ToExcursions converts messages.
+func ToExcursions(messages []*Excursion) (excursions []series.Excursion) {
+	for _, message := range messages {
+		excursions = append(excursions, message.ToSeries())
+	}
+	return excursions
+}
+
+// LimitPageBytes returns the size at which each page of x ends, in a response of up to responseBytes.
+func (x *QueryRequest) LimitPageBytes(responseBytes int) int {
+	const defaultResponseBytes = 3 << 20 // A gRPC client accepts 4 MiB by default.
+	return min(cmp.Or(int(x.PageBytes), defaultResponseBytes/len(x.Targets)), responseBytes/len(x.Targets))
+}
+
+// NewCompletenessReport converts report to its message.
+func NewCompletenessReport(report series.CompletenessReport) *CompletenessReport {
+	message := &CompletenessReport{
+		Expected: report.Expected, Received: report.Received, NonFinite: report.NonFinite, GapCount: report.GapCount, Flagged: report.Flagged,
+	}
+	for _, gap := range report.Gaps {
+		message.Gaps = append(message.Gaps, &CompletenessReport_Gap{Interval: NewInterval(gap.Interval), Missing: gap.Missing})
+	}
+	return message
 }
 
 // NewExcursion converts excursion to its message.
@@ -84,7 +123,7 @@ func (x *Excursion) ToSeries() series.Excursion {
 func (x *CompletenessReport) ToSeries() series.CompletenessReport {
 	report := series.CompletenessReport{Completeness: series.Completeness{
 		Expected: x.GetExpected(), Received: x.GetReceived(), NonFinite: x.GetNonFinite(), GapCount: x.GetGapCount(),
-	}}
+	}, Flagged: x.GetFlagged()}
 	for _, gap := range x.GetGaps() {
 		report.Gaps = append(report.Gaps, series.Gap{Interval: gap.Interval.ToSeries(), Missing: gap.Missing})
 	}

@@ -120,13 +120,73 @@ func (QueryRequest_Describe_Subject) EnumDescriptor() ([]byte, []int) {
 	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 6, 0}
 }
 
+type Page_StatusUse int32
+
+const (
+	Page_STATUS_USE_UNSPECIFIED      Page_StatusUse = 0 // The page has no values, or is of release 0.4.0.
+	Page_STATUS_USE_IGNORED          Page_StatusUse = 1 // The page includes flagged samples, if the stream has any.
+	Page_STATUS_USE_NO_STATUS_STREAM Page_StatusUse = 2
+	Page_STATUS_USE_APPLIED          Page_StatusUse = 3
+)
+
+// Enum value maps for Page_StatusUse.
+var (
+	Page_StatusUse_name = map[int32]string{
+		0: "STATUS_USE_UNSPECIFIED",
+		1: "STATUS_USE_IGNORED",
+		2: "STATUS_USE_NO_STATUS_STREAM",
+		3: "STATUS_USE_APPLIED",
+	}
+	Page_StatusUse_value = map[string]int32{
+		"STATUS_USE_UNSPECIFIED":      0,
+		"STATUS_USE_IGNORED":          1,
+		"STATUS_USE_NO_STATUS_STREAM": 2,
+		"STATUS_USE_APPLIED":          3,
+	}
+)
+
+func (x Page_StatusUse) Enum() *Page_StatusUse {
+	p := new(Page_StatusUse)
+	*p = x
+	return p
+}
+
+func (x Page_StatusUse) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Page_StatusUse) Descriptor() protoreflect.EnumDescriptor {
+	return file_phasordb_v1_query_proto_enumTypes[2].Descriptor()
+}
+
+func (Page_StatusUse) Type() protoreflect.EnumType {
+	return &file_phasordb_v1_query_proto_enumTypes[2]
+}
+
+func (x Page_StatusUse) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Page_StatusUse.Descriptor instead.
+func (Page_StatusUse) EnumDescriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type QueryRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Targets []*QueryRequest_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"` // At most 128.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 2,048. A node of release 0.4.0 accepts 128. The streams of a range are read together if they are in one call.
+	Targets []*QueryRequest_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
 	// The size at which the page of each target ends. The node may use a smaller one.
 	// With 0, the targets share 3 MiB.
 	PageBytes uint32 `protobuf:"varint,2,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	Snapshot  uint64 `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
+	// If not 0, a sample is flagged if its status word has one of these bits, which are usually 0xE000. Windows omit such
+	// samples, Completeness counts them apart, Nearest reports whether its point is one, and they end Excursions.
+	// If it is uncertain which stream has the words, the page has the warning "flagged_samples". With Raw or stored values,
+	// a mask is invalid. A node of release 0.4.0 ignores it, so check Page.status_use.
+	StatusMask uint32 `protobuf:"varint,9,opt,name=status_mask,json=statusMask,proto3" json:"status_mask,omitempty"`
+	// With it, an uncertain status stream fails the call instead.
+	RequiresCertainStatus bool `protobuf:"varint,10,opt,name=requires_certain_status,json=requiresCertainStatus,proto3" json:"requires_certain_status,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*QueryRequest_Raw_
@@ -190,6 +250,20 @@ func (x *QueryRequest) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetStatusMask() uint32 {
+	if x != nil {
+		return x.StatusMask
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetRequiresCertainStatus() bool {
+	if x != nil {
+		return x.RequiresCertainStatus
+	}
+	return false
 }
 
 func (x *QueryRequest) GetKind() isQueryRequest_Kind {
@@ -420,12 +494,12 @@ type Page struct {
 	HasConflicts bool        `protobuf:"varint,8,opt,name=has_conflicts,json=hasConflicts,proto3" json:"has_conflicts,omitempty"`
 	Conflicts    []*Conflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Confirms Raw.run. A node of release 0.4.0 ignores that, and has only ordinary writes.
-	IsRunSelected bool `protobuf:"varint,10,opt,name=is_run_selected,json=isRunSelected,proto3" json:"is_run_selected,omitempty"`
-	// The page has, or summarizes, the stored points whatever their status words are. Such a page of release 0.4.0 lacks this field.
-	IncludesFlaggedSamples bool        `protobuf:"varint,11,opt,name=includes_flagged_samples,json=includesFlaggedSamples,proto3" json:"includes_flagged_samples,omitempty"`
-	Changes                []*Interval `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	IsRunSelected bool           `protobuf:"varint,10,opt,name=is_run_selected,json=isRunSelected,proto3" json:"is_run_selected,omitempty"`
+	StatusUse     Page_StatusUse `protobuf:"varint,11,opt,name=status_use,json=statusUse,proto3,enum=phasordb.v1.Page_StatusUse" json:"status_use,omitempty"`
+	IsFlagged     *bool          `protobuf:"varint,12,opt,name=is_flagged,json=isFlagged,proto3,oneof" json:"is_flagged,omitempty"` // For Nearest with a status_mask, if there is a status word at the time of the point.
+	Changes       []*Interval    `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
@@ -528,9 +602,16 @@ func (x *Page) GetIsRunSelected() bool {
 	return false
 }
 
-func (x *Page) GetIncludesFlaggedSamples() bool {
+func (x *Page) GetStatusUse() Page_StatusUse {
 	if x != nil {
-		return x.IncludesFlaggedSamples
+		return x.StatusUse
+	}
+	return Page_STATUS_USE_UNSPECIFIED
+}
+
+func (x *Page) GetIsFlagged() bool {
+	if x != nil && x.IsFlagged != nil {
+		return *x.IsFlagged
 	}
 	return false
 }
@@ -603,10 +684,10 @@ func (x *Conflict) GetRuns() [][]byte {
 	return nil
 }
 
-// A fact about a search for excursions that its result does not show.
+// A fact about a page that its values do not show.
 type Warning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`    // "bad_status" or "not_evaluated".
+	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`    // As in the HTTP API, such as "bad_status".
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`    // The status stream, or the stream that has no value to compare.
 	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"` // The omitted samples.
 	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
@@ -915,7 +996,8 @@ type CompletenessReport struct {
 	Received      uint64                    `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
 	NonFinite     uint64                    `protobuf:"varint,3,opt,name=non_finite,json=nonFinite,proto3" json:"non_finite,omitempty"`
 	GapCount      uint64                    `protobuf:"varint,4,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
-	Gaps          []*CompletenessReport_Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"` // The first max_gaps.
+	Gaps          []*CompletenessReport_Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`        // The first max_gaps.
+	Flagged       uint64                    `protobuf:"varint,6,opt,name=flagged,proto3" json:"flagged,omitempty"` // With a status_mask. These are not in `received`.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,9 +1067,16 @@ func (x *CompletenessReport) GetGaps() []*CompletenessReport_Gap {
 	return nil
 }
 
+func (x *CompletenessReport) GetFlagged() uint64 {
+	if x != nil {
+		return x.Flagged
+	}
+	return 0
+}
+
 type ListStreamsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Ranges   []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // At most 128, all distinct.
+	Ranges   []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // All distinct. Their limit is that of the targets of a query.
 	Prefix   string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Contains string                 `protobuf:"bytes,3,opt,name=contains,proto3" json:"contains,omitempty"` // A part of the name, in any letter case.
 	Tags     map[string]string      `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1795,12 +1884,16 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xb2\v\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\x8b\f\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
 	"page_bytes\x18\x02 \x01(\rR\tpageBytes\x12\x1a\n" +
-	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x121\n" +
+	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x12\x1f\n" +
+	"\vstatus_mask\x18\t \x01(\rR\n" +
+	"statusMask\x126\n" +
+	"\x17requires_certain_status\x18\n" +
+	" \x01(\bR\x15requiresCertainStatus\x121\n" +
 	"\x03raw\x18\x03 \x01(\v2\x1d.phasordb.v1.QueryRequest.RawH\x00R\x03raw\x12=\n" +
 	"\awindows\x18\x04 \x01(\v2!.phasordb.v1.QueryRequest.WindowsH\x00R\awindows\x12=\n" +
 	"\anearest\x18\x05 \x01(\v2!.phasordb.v1.QueryRequest.NearestH\x00R\anearest\x12F\n" +
@@ -1849,7 +1942,7 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\"]\n" +
 	"\rQueryResponse\x12'\n" +
 	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\x12#\n" +
-	"\rname_features\x18\x02 \x01(\rR\fnameFeatures\"\xe6\x04\n" +
+	"\rname_features\x18\x02 \x01(\rR\fnameFeatures\"\x95\x06\n" +
 	"\x04Page\x123\n" +
 	"\tremainder\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\tremainder\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.phasordb.v1.ChunkR\x06chunks\x124\n" +
@@ -1863,9 +1956,18 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\rhas_conflicts\x18\b \x01(\bR\fhasConflicts\x123\n" +
 	"\tconflicts\x18\t \x03(\v2\x15.phasordb.v1.ConflictR\tconflicts\x12&\n" +
 	"\x0fis_run_selected\x18\n" +
-	" \x01(\bR\risRunSelected\x128\n" +
-	"\x18includes_flagged_samples\x18\v \x01(\bR\x16includesFlaggedSamples\x12/\n" +
-	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"g\n" +
+	" \x01(\bR\risRunSelected\x12:\n" +
+	"\n" +
+	"status_use\x18\v \x01(\x0e2\x1b.phasordb.v1.Page.StatusUseR\tstatusUse\x12\"\n" +
+	"\n" +
+	"is_flagged\x18\f \x01(\bH\x00R\tisFlagged\x88\x01\x01\x12/\n" +
+	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"x\n" +
+	"\tStatusUse\x12\x1a\n" +
+	"\x16STATUS_USE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12STATUS_USE_IGNORED\x10\x01\x12\x1f\n" +
+	"\x1bSTATUS_USE_NO_STATUS_STREAM\x10\x02\x12\x16\n" +
+	"\x12STATUS_USE_APPLIED\x10\x03B\r\n" +
+	"\v_is_flagged\"g\n" +
 	"\bConflict\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
@@ -1896,14 +1998,15 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1d\n" +
 	"\aextreme\x18\x04 \x01(\x01H\x00R\aextreme\x88\x01\x01B\n" +
 	"\n" +
-	"\b_extreme\"\x95\x02\n" +
+	"\b_extreme\"\xaf\x02\n" +
 	"\x12CompletenessReport\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\x04R\bexpected\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1d\n" +
 	"\n" +
 	"non_finite\x18\x03 \x01(\x04R\tnonFinite\x12\x1b\n" +
 	"\tgap_count\x18\x04 \x01(\x04R\bgapCount\x127\n" +
-	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
+	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x12\x18\n" +
+	"\aflagged\x18\x06 \x01(\x04R\aflagged\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x04R\amissing\"\xf3\x03\n" +
@@ -1958,86 +2061,88 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_query_proto_rawDescData
 }
 
-var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(QueryRequest_Describe_Subject)(0),  // 1: phasordb.v1.QueryRequest.Describe.Subject
-	(*QueryRequest)(nil),                // 2: phasordb.v1.QueryRequest
-	(*DescribeDeclarationsRequest)(nil), // 3: phasordb.v1.DescribeDeclarationsRequest
-	(*QueryResponse)(nil),               // 4: phasordb.v1.QueryResponse
-	(*Page)(nil),                        // 5: phasordb.v1.Page
-	(*Conflict)(nil),                    // 6: phasordb.v1.Conflict
-	(*Warning)(nil),                     // 7: phasordb.v1.Warning
-	(*Chunk)(nil),                       // 8: phasordb.v1.Chunk
-	(*WindowColumns)(nil),               // 9: phasordb.v1.WindowColumns
-	(*Excursion)(nil),                   // 10: phasordb.v1.Excursion
-	(*CompletenessReport)(nil),          // 11: phasordb.v1.CompletenessReport
-	(*ListStreamsRequest)(nil),          // 12: phasordb.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),         // 13: phasordb.v1.ListStreamsResponse
-	(*TagComparison)(nil),               // 14: phasordb.v1.TagComparison
-	(*MeasureSnapshotRequest)(nil),      // 15: phasordb.v1.MeasureSnapshotRequest
-	(*QueryRequest_Target)(nil),         // 16: phasordb.v1.QueryRequest.Target
-	(*QueryRequest_Raw)(nil),            // 17: phasordb.v1.QueryRequest.Raw
-	(*QueryRequest_Windows)(nil),        // 18: phasordb.v1.QueryRequest.Windows
-	(*QueryRequest_Nearest)(nil),        // 19: phasordb.v1.QueryRequest.Nearest
-	(*QueryRequest_Excursions)(nil),     // 20: phasordb.v1.QueryRequest.Excursions
-	(*QueryRequest_Completeness)(nil),   // 21: phasordb.v1.QueryRequest.Completeness
-	(*QueryRequest_Describe)(nil),       // 22: phasordb.v1.QueryRequest.Describe
-	(*QueryRequest_Changes)(nil),        // 23: phasordb.v1.QueryRequest.Changes
-	(*CompletenessReport_Gap)(nil),      // 24: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 25: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 26: phasordb.v1.Interval
-	(*Stream)(nil),                      // 27: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 28: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 29: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 30: phasordb.v1.ListDeletionsResponse
+	(Page_StatusUse)(0),                 // 2: phasordb.v1.Page.StatusUse
+	(*QueryRequest)(nil),                // 3: phasordb.v1.QueryRequest
+	(*DescribeDeclarationsRequest)(nil), // 4: phasordb.v1.DescribeDeclarationsRequest
+	(*QueryResponse)(nil),               // 5: phasordb.v1.QueryResponse
+	(*Page)(nil),                        // 6: phasordb.v1.Page
+	(*Conflict)(nil),                    // 7: phasordb.v1.Conflict
+	(*Warning)(nil),                     // 8: phasordb.v1.Warning
+	(*Chunk)(nil),                       // 9: phasordb.v1.Chunk
+	(*WindowColumns)(nil),               // 10: phasordb.v1.WindowColumns
+	(*Excursion)(nil),                   // 11: phasordb.v1.Excursion
+	(*CompletenessReport)(nil),          // 12: phasordb.v1.CompletenessReport
+	(*ListStreamsRequest)(nil),          // 13: phasordb.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),         // 14: phasordb.v1.ListStreamsResponse
+	(*TagComparison)(nil),               // 15: phasordb.v1.TagComparison
+	(*MeasureSnapshotRequest)(nil),      // 16: phasordb.v1.MeasureSnapshotRequest
+	(*QueryRequest_Target)(nil),         // 17: phasordb.v1.QueryRequest.Target
+	(*QueryRequest_Raw)(nil),            // 18: phasordb.v1.QueryRequest.Raw
+	(*QueryRequest_Windows)(nil),        // 19: phasordb.v1.QueryRequest.Windows
+	(*QueryRequest_Nearest)(nil),        // 20: phasordb.v1.QueryRequest.Nearest
+	(*QueryRequest_Excursions)(nil),     // 21: phasordb.v1.QueryRequest.Excursions
+	(*QueryRequest_Completeness)(nil),   // 22: phasordb.v1.QueryRequest.Completeness
+	(*QueryRequest_Describe)(nil),       // 23: phasordb.v1.QueryRequest.Describe
+	(*QueryRequest_Changes)(nil),        // 24: phasordb.v1.QueryRequest.Changes
+	(*CompletenessReport_Gap)(nil),      // 25: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 26: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 27: phasordb.v1.Interval
+	(*Stream)(nil),                      // 28: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 29: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 30: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 31: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
-	16, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	17, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
-	18, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
-	19, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
-	20, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
-	21, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
-	22, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
-	23, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
-	16, // 8: phasordb.v1.DescribeDeclarationsRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	5,  // 9: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	26, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
-	8,  // 11: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
-	9,  // 12: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
-	10, // 13: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
-	11, // 14: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	27, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
-	7,  // 16: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
-	6,  // 17: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
-	26, // 18: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
-	26, // 19: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
-	24, // 20: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	25, // 21: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	27, // 22: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	14, // 23: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
-	27, // 24: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	26, // 25: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	0,  // 26: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	1,  // 27: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
-	26, // 28: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	2,  // 29: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	3,  // 30: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
-	12, // 31: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	15, // 32: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	28, // 33: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	4,  // 34: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	4,  // 35: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
-	13, // 36: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	29, // 37: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	30, // 38: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	34, // [34:39] is the sub-list for method output_type
-	29, // [29:34] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	18, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
+	19, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
+	20, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
+	21, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
+	22, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
+	23, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
+	24, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
+	17, // 8: phasordb.v1.DescribeDeclarationsRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	6,  // 9: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
+	27, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	9,  // 11: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
+	10, // 12: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
+	11, // 13: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
+	12, // 14: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
+	28, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	8,  // 16: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
+	7,  // 17: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
+	2,  // 18: phasordb.v1.Page.status_use:type_name -> phasordb.v1.Page.StatusUse
+	27, // 19: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	27, // 20: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
+	25, // 21: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	26, // 22: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	28, // 23: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	15, // 24: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
+	28, // 25: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	27, // 26: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	0,  // 27: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	1,  // 28: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
+	27, // 29: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	3,  // 30: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	4,  // 31: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
+	13, // 32: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	16, // 33: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	29, // 34: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	5,  // 35: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	5,  // 36: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
+	14, // 37: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	30, // 38: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	31, // 39: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	35, // [35:40] is the sub-list for method output_type
+	30, // [30:35] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -2057,13 +2162,14 @@ func file_phasordb_v1_query_proto_init() {
 		(*QueryRequest_Describe_)(nil),
 		(*QueryRequest_Changes_)(nil),
 	}
+	file_phasordb_v1_query_proto_msgTypes[3].OneofWrappers = []any{}
 	file_phasordb_v1_query_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -450,6 +450,21 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.RequiresCertainStatus {
+		i--
+		if m.RequiresCertainStatus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.StatusMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatusMask))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.PageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageBytes))
 		i--
@@ -723,13 +738,18 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
-	if m.IncludesFlaggedSamples {
+	if m.IsFlagged != nil {
 		i--
-		if m.IncludesFlaggedSamples {
+		if *m.IsFlagged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.StatusUse != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatusUse))
 		i--
 		dAtA[i] = 0x58
 	}
@@ -1285,6 +1305,11 @@ func (m *CompletenessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Flagged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Flagged))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Gaps) > 0 {
 		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Gaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1747,6 +1772,12 @@ func (m *QueryRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.StatusMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StatusMask))
+	}
+	if m.RequiresCertainStatus {
+		n += 2
+	}
 	if m.Snapshot != 0 {
 		n += 9
 	}
@@ -1923,7 +1954,10 @@ func (m *Page) SizeVT() (n int) {
 	if m.IsRunSelected {
 		n += 2
 	}
-	if m.IncludesFlaggedSamples {
+	if m.StatusUse != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StatusUse))
+	}
+	if m.IsFlagged != nil {
 		n += 2
 	}
 	if len(m.Changes) > 0 {
@@ -2113,6 +2147,9 @@ func (m *CompletenessReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Flagged != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Flagged))
 	}
 	n += len(m.unknownFields)
 	return n

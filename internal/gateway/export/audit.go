@@ -16,11 +16,11 @@ func (r *Request) ReadAuditLog(ctx context.Context) ([]series.AuditEntry, error)
 	if err := checkServerTimes(r.Parameters, "start", "end"); err != nil {
 		return nil, err
 	}
-	interval, err := r.parseInterval()
+	bounds, err := r.parseBounds()
 	if err != nil {
 		return nil, err
 	}
-	filter := series.AuditFilter{Interval: &interval, Action: series.AuditAction(r.Parameters.Get("action")), Actor: r.Parameters.Get("actor")}
+	filter := series.AuditFilter{Interval: &bounds.Interval, Action: series.AuditAction(r.Parameters.Get("action")), Actor: r.Parameters.Get("actor")}
 	if filter.Limit, err = strconv.Atoi(cmp.Or(r.Parameters.Get("limit"), "0")); err != nil {
 		return nil, invalidf("limit=%.32q, expected 1 to %d", r.Parameters.Get("limit"), series.MaxAuditLimit)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -15,23 +16,32 @@ import (
 // then encoded in parallel. A table that has as many by itself is streamed.
 const maxGroupRows = 64 << 10
 
-// writeBatch writes the table of each stream: as a JSON list, or as one CSV table.
-func (r *Request) writeBatch(ctx context.Context, open func(context.Context) (streamTables, error)) error {
-	result, err := open(ctx)
+func (r *Request) writeRawBatch(ctx context.Context) error {
+	return r.writeTextBatch(ctx, r.parseRawPlan, r.openRaw)
+}
+
+func (r *Request) writeWindowsBatch(ctx context.Context) error {
+	return r.writeTextBatch(ctx, r.parseWindowPlan, r.openWindows)
+}
+
+// writeTextBatch writes the table of each stream: as a JSON list, or as one CSV table.
+func (r *Request) writeTextBatch(ctx context.Context, parse planParser, open tableOpener) error {
+	result, err := openTables(ctx, parse, open)
 	if err != nil {
 		return err
 	}
-	next, stop := iter.Pull2(result.parts)
+	groupRowCount := budget.ScaleBatch(result.Context, maxGroupRows)
+	next, stop := iter.Pull2(result.Parts)
 	defer stop()
 	part, partError, hasPart := next()
 	isCurrent := func(index int) bool { return hasPart && (partError != nil || part.StreamIndex == index) }
 
 	r.writeJSON(r.Output, `{"streams":[`)
-	for start := 0; start < len(result.streams); {
+	for start := 0; start < len(result.Streams); {
 		var group [][]series.Rows // By stream, from start.
-		for rowCount := 0; rowCount < result.groupRowCount && start+len(group) < len(result.streams); rowCount++ {
+		for rowCount := 0; rowCount < groupRowCount && start+len(group) < len(result.Streams); rowCount++ {
 			var held []series.Rows
-			for ; isCurrent(start+len(group)) && partError == nil && rowCount < result.groupRowCount; part, partError, hasPart = next() {
+			for ; isCurrent(start+len(group)) && partError == nil && rowCount < groupRowCount; part, partError, hasPart = next() {
 				held, rowCount = append(held, cloneRows(part.Data)), rowCount+len(part.Data.Times)
 			}
 			if group = append(group, held); partError != nil {
@@ -68,7 +78,7 @@ func (r *Request) writeBatch(ctx context.Context, open func(context.Context) (st
 
 // writeElement writes the table of one stream, which consists of held and then rest.
 func (r *Request) writeElement(ctx context.Context, output io.Writer, result streamTables, index int, held []series.Rows, rest iter.Seq2[series.Rows, error]) error {
-	if result.schema.Label, result.schema.IsContinuation = result.streams[index].Name, index > 0; index > 0 {
+	if result.schema.Label, result.schema.IsContinuation = result.Streams[index].Name, index > 0; index > 0 {
 		r.writeJSON(output, ",")
 	}
 	return r.writeTable(ctx, output, result.schema, func(yield func(series.Rows, error) bool) {

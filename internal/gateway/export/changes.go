@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -15,22 +16,24 @@ func (r *Request) writeChanges(ctx context.Context) error {
 	if since == "" {
 		return invalidf("the parameter since is missing; expected the name of a snapshot")
 	}
-	interval, err := r.parseInterval()
+	plan, err := r.parseStoredPlan()
 	if err != nil {
 		return err
 	}
-	streams, err := r.selectStreamsSince(ctx, since)
+	interval := plan.Bounds.Interval
+	streams, err := r.selectStreamsSince(ctx, plan.Selection, since)
 	if err == nil {
-		err = r.checkTimeUnit(ctx, streams)
+		err = r.executor.CheckTimeUnit(ctx, plan.Bounds, streams)
+	}
+	if err == nil {
+		ctx, err = r.executor.ReserveScan(ctx, streams)
 	}
 	if err != nil {
 		return err
 	}
-	ctx, err = r.reserveScan(ctx, streams)
-	if err != nil {
-		return err
+	if r.ExpectLateWarnings != nil {
+		r.ExpectLateWarnings()
 	}
-	r.expectLateWarnings()
 	writer := r.newRecordWriter(table.RecordSchema{Name: "changes", Fields: []string{"name", "start", "end"}})
 	var whollyChanged []series.Stream
 	for part, err := range r.Client.ScanChanges(ctx, series.ListIDs(streams), interval, since) {
@@ -61,34 +64,25 @@ func (r *Request) warnOfChangedTags(ctx context.Context, streams []series.Stream
 	return err
 }
 
-// selectStreamsSince is selectStreams, but includes the streams that were deleted after a snapshot.
-func (r *Request) selectStreamsSince(ctx context.Context, since string) ([]series.Stream, error) {
-	query := *r
-	query.IsCommand = false // A stream that does not exist may have been deleted.
-	streams, err := query.selectStreams(ctx, false)
-	if err != nil || !r.hasFilter() {
+// selectStreamsSince includes the streams that were deleted after a snapshot.
+func (r *Request) selectStreamsSince(ctx context.Context, selection query.Selection, since string) ([]series.Stream, error) {
+	selection.MustExist = false // A stream that does not exist may have been deleted.
+	streams, err := r.executor.SelectStreams(ctx, selection)
+	if err != nil || selection.Filter == nil {
 		return streams, err
 	}
-	deleted, err := r.findDeletedStreams(ctx, since)
+	deleted, matchCount, err := r.Client.SearchDeletedStreams(ctx, since, selection.Search, *selection.Filter, query.MaxSelectedStreams)
+	if matchCount > query.MaxSelectedStreams {
+		err = series.Errorf(series.CodeTooLarge, "%d deleted streams match, limit is %d", matchCount, query.MaxSelectedStreams)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if query.Client, err = r.Client.OpenSnapshot(ctx, since); err != nil {
+	origin := query.Executor{Reader: r.executor.Reader, Memory: r.Memory}
+	if origin.Reader.Snapshot, err = r.Client.GetSnapshot(ctx, since); err != nil {
 		return nil, err
 	}
-	earlier, err := query.selectStreams(ctx, false)
+	earlier, err := origin.SelectStreams(ctx, selection)
 	streams = series.SortStreams(slices.Concat(streams, earlier, deleted), 0)
 	return slices.CompactFunc(streams, func(a, b series.Stream) bool { return series.CompareStreams(a, b) == 0 }), err
-}
-
-func (r *Request) findDeletedStreams(ctx context.Context, since string) ([]series.Stream, error) {
-	filter, err := r.parseFilter()
-	if err != nil {
-		return nil, err
-	}
-	streams, matchCount, err := r.Client.SearchDeletedStreams(ctx, since, r.Parameters.Get("search"), filter, maxSelectedStreams)
-	if matchCount > maxSelectedStreams {
-		return nil, series.Errorf(series.CodeTooLarge, "%d deleted streams match, limit is %d", matchCount, maxSelectedStreams)
-	}
-	return streams, err
 }

@@ -3,19 +3,24 @@ package export
 import (
 	"context"
 
-	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
 // writeConflicts lists one record for each conflict, with its runs as children.
 func (r *Request) writeConflicts(ctx context.Context) error {
-	streams, interval, err := r.selectData(ctx, false)
+	plan, err := r.parseStoredPlan()
+	if err != nil {
+		return err
+	}
+	interval := plan.Bounds.Interval
+	streams, err := r.executor.SelectData(ctx, plan)
 	if err == nil {
 		err = r.Client.CheckCoverage(interval)
 	}
 	if err == nil {
-		ctx, err = r.reserveScan(ctx, streams)
+		ctx, err = r.executor.ReserveScan(ctx, streams)
 	}
 	if err != nil {
 		return err
@@ -41,18 +46,6 @@ func (r *Request) writeConflicts(ctx context.Context) error {
 	return writer.Finish()
 }
 
-// selectPointSource returns the client that reads the stored points: those of the parameter run, or else the preferred ones.
-func (r *Request) selectPointSource() (*client.Client, error) {
-	if !r.Parameters.Has("run") {
-		return r.Client, nil
-	}
-	if r.hasAnyParameter("quantity", "rate", "exclude_status") {
-		return nil, invalidf("run returns stored points, so it excludes quantity, rate and exclude_status; prefer the run to analyze it")
-	}
-	run, err := series.ParseRunID(r.Parameters.Get("run"))
-	return r.Client.WithRun(run), err
-}
-
 // PreferRun makes the parameter run the preferred one in the conflicts that the other parameters select.
 // It returns the number of its points that it has ranked first, and fails if there are none.
 func (r *Request) PreferRun(ctx context.Context) (pointCount uint64, _ error) {
@@ -63,9 +56,9 @@ func (r *Request) PreferRun(ctx context.Context) (pointCount uint64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	streams, interval, err := r.selectData(ctx, true)
+	streams, interval, err := r.selectExistingStreams(ctx)
 	if err == nil {
-		err = r.reserveMemory(ctx, fullScanBytes)
+		err = r.getExecutor().ReserveMemory(ctx, query.FullScanBytes)
 	}
 	if err != nil {
 		return 0, err

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -12,27 +13,26 @@ func (r *Request) ParseDeletedInterval(ctx context.Context, streams []series.Str
 	if r.Parameters.Get("start") == "" || r.Parameters.Get("end") == "" {
 		return series.Interval{}, invalidf("a delete of points requires the parameters start and end")
 	}
-	interval, err := r.parseInterval()
+	bounds, err := r.parseBounds()
 	if err != nil {
 		return series.Interval{}, err
 	}
-	err = r.checkDeletedBounds(ctx, streams, interval)
+	err = r.checkDeletedBounds(ctx, streams, bounds)
 	if series.HasCode(err, series.CodeForbidden) {
 		err = invalidf("start or end is in 1970 as Unix nanoseconds, which cannot be checked without the scope read; pass time_unit")
 	}
-	return interval, err
+	return bounds.Interval, err
 }
 
 // checkDeletedBounds also refuses a doubtful start of a deletion that reaches points after 1970. Points in 1970
 // do not confirm it, because a device without a time source sends some.
-func (r *Request) checkDeletedBounds(ctx context.Context, streams []series.Stream, interval series.Interval) error {
-	name := r.findDoubtfulTime()
-	if name == "" || interval.End <= endOf1970 {
-		return r.checkTimeUnit(ctx, streams)
+func (r *Request) checkDeletedBounds(ctx context.Context, streams []series.Stream, bounds query.Bounds) error {
+	if bounds.UnitError == nil || bounds.End <= query.EndOf1970 {
+		return r.getExecutor().CheckTimeUnit(ctx, bounds, streams)
 	}
 	extent, hasPoints, err := r.Client.Extent(ctx, series.ListIDs(streams))
-	if !hasPoints || extent.End <= endOf1970 {
+	if !hasPoints || extent.End <= query.EndOf1970 {
 		return err
 	}
-	return r.describeDoubtfulTime(name)
+	return bounds.UnitError
 }

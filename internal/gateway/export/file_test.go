@@ -16,7 +16,7 @@ import (
 
 // exportRow exports one row to path, and then fails with finalError unless that is nil.
 func exportRow(t *testing.T, path string, finalError error) error {
-	kind := Kind{isTable: true, run: func(r *Request, ctx context.Context) error {
+	kind := Kind{run: func(r *Request, ctx context.Context) error {
 		rows := series.Rows{Times: []int64{1}, Columns: []series.Cells{{Values: []float64{2}}}}
 		schema := table.Schema{Columns: []table.Column{{Name: "a"}}, IntegerTimes: true}
 		require.NoError(t, r.writeTable(ctx, r.Output, schema, func(yield func(series.Rows, error) bool) { yield(rows, nil) }))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -12,14 +11,11 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
-	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	defaultStreamLimit = 1000
-	defaultMaxGaps     = 1000
-)
+const defaultStreamLimit = 1000
 
 var directions = map[string]series.Direction{"forward": series.Forward, "backward": series.Backward, "closest": series.Closest}
 
@@ -49,35 +45,19 @@ func (r *Request) writeNearest(ctx context.Context) error {
 	if !ok {
 		return invalidf("direction=%.32q, expected forward, backward or closest", r.Parameters.Get("direction"))
 	}
-	if timestamp > series.MinTime && timestamp < series.EndOfTime {
-		if err := r.Client.CheckCoverage(series.Interval{Start: timestamp, End: timestamp + 1}); err != nil {
-			r.addWarning(series.Warning{Code: series.WarningPartialSnapshot, Message: series.AsError(err).Message})
-		}
-	}
 	return r.writePoints(ctx, timestamp, direction)
 }
 
 func (r *Request) writePoints(ctx context.Context, timestamp int64, direction series.Direction) error {
-	streams, err := r.selectStreams(ctx, false)
+	plan, err := r.parseStoredPlan()
 	if err != nil {
 		return err
 	}
-	if err := r.checkTimeUnit(ctx, streams); err != nil {
-		return err
-	}
-	r.conflicts.isObserved.Clear() // The check of the unit can have read other points.
-	ids, catalog := series.ListIDs(streams), r.prefetchStatuses(ctx, streams)
-	points, err := r.Client.Nearest(ctx, ids, timestamp, direction)
-	if err == nil {
-		err = r.warnOfConflicts(ctx, r.conflicts.selectObserved(ids))
-	}
+	result, err := r.executor.FindPoints(ctx, plan, timestamp, direction)
 	if err != nil {
 		return err
 	}
-	isExcluded, err := r.findExcludedPoints(ctx, catalog, streams, points)
-	if err != nil {
-		return err
-	}
+	streams, points, isExcluded := result.Streams, result.Points, result.IsFlagged
 	fields := []string{"name", "time", "value"}
 	if isExcluded != nil {
 		fields = append(fields, "flagged")
@@ -98,62 +78,39 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	return writer.Finish()
 }
 
-// parseExpectedRate returns the parameter rate, which is any number, or a ratio as for a resampling.
-func (r *Request) parseExpectedRate() (float64, error) {
-	if text := r.Parameters.Get("rate"); strings.Contains(text, "/") {
-		rate, err := quantity.ParseRate(text)
-		return rate.Hertz(), err
-	}
-	return r.parseNumber("rate")
-}
-
 func (r *Request) writeCompleteness(ctx context.Context) error {
 	rate, err := r.parseExpectedRate()
 	if err != nil {
 		return err
 	}
-	streams, interval, err := r.selectData(ctx, false)
+	plan, err := r.parseStoredPlan()
 	if err != nil {
 		return err
 	}
-	if err := r.Client.CheckCoverage(interval); err != nil {
+	maxGaps := query.DefaultMaxGaps
+	if r.Parameters.Get("max_gaps") != "" {
+		if maxGaps, err = r.parseCount("max_gaps", 0, 0, client.MaxReportedGaps); err != nil {
+			return err
+		}
+	}
+	if err := r.Client.CheckCoverage(plan.Bounds.Interval); err != nil {
 		return err
 	}
-	ids, gapLimit := series.ListIDs(streams), client.MaxReportedGaps/max(len(streams), 1)
-	maxGaps, err := r.parseCount("max_gaps", min(defaultMaxGaps, gapLimit), 0, gapLimit)
-	if err != nil {
-		return err
-	}
-	if interval, err = r.limitToData(ctx, ids, interval); err != nil {
-		return err
-	}
-	if r.Parameters.Get("end") == "" && interval.End > interval.Start && rate > 0 { // The last point covers one period.
-		interval.End += min(int64(min(1e9/rate, 1e18))-1, series.EndOfTime-max(interval.End, 0))
-	}
-	if err := r.reserveMemory(ctx, len(ids)*maxGaps*gapBytes); err != nil {
-		return err
-	}
-	r.watchConflicts(ids, interval)
-	catalog := r.prefetchStatuses(ctx, streams)
-	reports, err := r.Client.Completeness(ctx, ids, interval, rate, maxGaps)
-	if err != nil {
-		return err
-	}
-	hasStatus, err := r.subtractFlagged(ctx, catalog, streams, interval, reports)
+	result, err := r.executor.MeasureCompleteness(ctx, plan, rate, maxGaps)
 	if err != nil {
 		return err
 	}
 	fields := []string{"name", "expected", "received", "non_finite", "gap_count"}
-	if hasStatus {
+	if result.HasStatus {
 		fields = append(fields, "flagged")
 	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: fields, ChildName: "gap", ChildFields: []string{"start", "end", "missing"}})
-	for index, report := range reports {
+	for index, report := range result.Reports {
 		var gaps []table.Record
 		for _, gap := range report.Gaps {
 			gaps = append(gaps, table.Record{table.Time(gap.Start), table.Time(gap.End), gap.Missing})
 		}
-		record := table.Record{streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount, report.Flagged}
+		record := table.Record{result.Streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount, report.Flagged}
 		if err := writer.Write(record[:len(fields)], gaps...); err != nil {
 			return err
 		}
@@ -197,26 +154,44 @@ func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, mat
 	}
 	limit := 0
 	if !r.IsCommand || r.Parameters.Has("limit") {
-		if limit, err = r.parseCount("limit", defaultStreamLimit, 1, maxSelectedStreams); err != nil {
+		if limit, err = r.parseCount("limit", defaultStreamLimit, 1, query.MaxSelectedStreams); err != nil {
 			return nil, 0, err
 		}
 	}
-	if r.Parameters.Has("quantity") {
-		data, err := r.selectDataset(ctx, true)
-		return r.selectPage(data.streams, after, limit), len(data.streams), err
-	}
-	if !r.hasFilter() && (r.Parameters.Has("stream") || r.Parameters.Has("id")) {
-		streams, err = r.describeListedStreams(ctx)
-		return r.selectPage(streams, after, limit), len(streams), err
-	}
-	filter, err := r.parseFilter()
+	plan, err := r.parsePlan()
 	if err != nil {
 		return nil, 0, err
 	}
-	filter.After = after
-	streams, matchCount, err = r.findMatches(ctx, filter, limit)
+	if selection := plan.Selection; len(plan.Quantities) > 0 || selection.Filter == nil && !selection.IsEmpty() {
+		streams, err = r.describeListedStreams(ctx, plan)
+		return r.selectPage(streams, after, limit), len(streams), err
+	}
+	plan.Selection.Filter = cmp.Or(plan.Selection.Filter, new(series.StreamFilter))
+	plan.Selection.Filter.After = after
+	streams, matchCount, err = r.executor.FindMatches(ctx, plan.Selection, limit)
 	if matchCount > len(streams) && r.Format.Name == "csv" && !r.Parameters.Has("limit") { // CSV has no match_count.
 		return nil, 0, series.Errorf(series.CodeTooLarge, "%d streams match, more than the default of %d; pass limit", matchCount, limit)
 	}
 	return streams, matchCount, err
+}
+
+// describeListedStreams fails for an unknown stream, or omits it with unknown=omit.
+func (r *Request) describeListedStreams(ctx context.Context, plan *query.Plan) (streams []series.Stream, _ error) {
+	if !r.Parameters.Has("unknown") || len(plan.Quantities) > 0 {
+		plan.Selection.MustExist = true
+		return r.executor.ListResults(ctx, plan)
+	} else if value := r.Parameters.Get("unknown"); value != "omit" {
+		return nil, invalidf("unknown=%q: expected omit", value)
+	}
+	listed, err := r.executor.ResolveStreams(ctx, plan.Selection)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := r.Client.Describe(ctx, series.ListIDs(listed))
+	for _, stream := range stored {
+		if stream != nil {
+			streams = append(streams, *stream)
+		}
+	}
+	return streams, err
 }

@@ -1,21 +1,18 @@
-// Package export runs a query whose parameters are text, and encodes its
-// result. The HTTP API and the CLI are both thin over it.
+// Package export parses the text parameters of a query into a query.Plan, and encodes
+// the result of its execution. The HTTP API and the CLI are both thin over it.
 package export
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"maps"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
-	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -26,7 +23,7 @@ type Request struct {
 	Format     table.Format
 	Output     io.Writer
 	// Memory is nil if there is no limit.
-	Memory *Memory
+	Memory *query.Memory
 	// IsCommand selects the behavior of the CLI: an unknown stream is an error
 	// instead of an empty result, and a list of streams has no default limit.
 	IsCommand bool
@@ -36,17 +33,18 @@ type Request struct {
 	ExpectLateWarnings func()
 
 	warnings []series.Warning
-	// conflicts is set by Kind.Run.
-	conflicts *conflictWatch
+	executor *query.Executor
 }
+
+// parquetGroupBytes is the memory of a row group.
+const parquetGroupBytes = 32 << 20
 
 // Kind is a type of query.
 type Kind struct {
 	// parameters lists the accepted names, as space-separated groups.
 	parameters []string
-	// isTable says that the result is one table, which every format can encode.
-	// The other results are encoded as JSON or CSV.
-	isTable bool
+	// formats has the names of the accepted formats, or is nil for all.
+	formats []string
 	run     func(*Request, context.Context) error
 }
 
@@ -59,23 +57,28 @@ const (
 	resampling  = "rate interpolation max_gap"
 )
 
+var (
+	textFormats = []string{"json", "csv"}
+	dataFormats = []string{"json", "csv", "arrow", "parquet"}
+)
+
 var repeatableParameters = []string{"stream", "id", "tag", "quantity", "deletion"}
 
 // Kinds contains the types of query by their path in the HTTP API.
 var Kinds = map[string]Kind{
-	"raw":           {[]string{oneStream, interval, computation, resampling, "run count_flagged"}, true, (*Request).writeRaw},
-	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, true, (*Request).writeWindows},
-	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to run"}, true, (*Request).writeJoin},
-	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run count_flagged"}, false, (*Request).writeRawBatch},
-	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, false, (*Request).writeWindowsBatch},
-	"earliest":      {[]string{manyStreams, "exclude_status"}, false, (*Request).writeEarliest},
-	"latest":        {[]string{manyStreams, "exclude_status"}, false, (*Request).writeLatest},
-	"nearest":       {[]string{manyStreams, "time time_unit direction", "exclude_status"}, false, (*Request).writeNearest},
-	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, false, (*Request).writeExcursions},
-	"completeness":  {[]string{manyStreams, interval, "rate max_gaps", "exclude_status"}, false, (*Request).writeCompleteness},
-	"changes":       {[]string{manyStreams, interval, "since"}, false, (*Request).writeChanges},
-	"conflicts":     {[]string{manyStreams, interval}, false, (*Request).writeConflicts},
-	"streams":       {[]string{manyStreams, "quantity search limit after after_id unknown"}, false, (*Request).writeStreams},
+	"raw":           {[]string{oneStream, interval, computation, resampling, "run count_flagged"}, nil, (*Request).writeRaw},
+	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, nil, (*Request).writeWindows},
+	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to run"}, nil, (*Request).writeJoin},
+	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run count_flagged"}, textFormats, (*Request).writeRawBatch},
+	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, textFormats, (*Request).writeWindowsBatch},
+	"earliest":      {[]string{manyStreams, "exclude_status"}, textFormats, (*Request).writeEarliest},
+	"latest":        {[]string{manyStreams, "exclude_status"}, textFormats, (*Request).writeLatest},
+	"nearest":       {[]string{manyStreams, "time time_unit direction", "exclude_status"}, textFormats, (*Request).writeNearest},
+	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, textFormats, (*Request).writeExcursions},
+	"completeness":  {[]string{manyStreams, interval, "rate max_gaps", "exclude_status"}, textFormats, (*Request).writeCompleteness},
+	"changes":       {[]string{manyStreams, interval, "since"}, textFormats, (*Request).writeChanges},
+	"conflicts":     {[]string{manyStreams, interval}, textFormats, (*Request).writeConflicts},
+	"streams":       {[]string{manyStreams, "quantity search limit after after_id unknown"}, textFormats, (*Request).writeStreams},
 }
 
 // ListParameters returns the names of the parameters that the kind accepts.
@@ -88,8 +91,8 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 	if err := CheckParameters(request.Parameters, k.ListParameters()); err != nil {
 		return err
 	}
-	if !k.isTable && request.Format.Name != "json" && request.Format.Name != "csv" {
-		return invalidf("format=%s: this query returns json or csv", request.Format.Name)
+	if last := len(k.formats) - 1; last >= 0 && !slices.Contains(k.formats, request.Format.Name) {
+		return invalidf("format=%s: this query returns %s or %s", request.Format.Name, strings.Join(k.formats[:last], ", "), k.formats[last])
 	}
 	if value := request.Parameters.Get("time_format"); value != "" && value != "ns" && value != "rfc3339" {
 		return invalidf("time_format=%.32q, expected ns or rfc3339", value)
@@ -97,7 +100,6 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 	ctx, cancel := context.WithCancel(ctx) // This ends the scans that have read ahead.
 	defer cancel()
 	running := *request
-	running.Client = request.Client.WithFlaggedSamples() // The parameters decide which samples are omitted.
 	if request.Parameters.Has("snapshot") {
 		view, err := running.Client.OpenSnapshot(ctx, request.Parameters.Get("snapshot"))
 		if err != nil {
@@ -105,7 +107,26 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 		}
 		running.Client = view
 	}
-	return running.runWithConflictWatch(ctx, k.run)
+	executor := running.getExecutor()
+	if executor.WatchConflicts(); request.Format.Name == "parquet" {
+		if err := executor.ReserveMemory(ctx, parquetGroupBytes); err != nil {
+			return err
+		}
+	}
+	running.Output = &watchedOutput{Writer: request.Output, check: func() error { return executor.CheckAllConflicts(ctx) }}
+	if err := k.run(&running, ctx); err != nil {
+		return err
+	}
+	return executor.CheckObservedConflicts(ctx)
+}
+
+// getExecutor returns the executor of the request's query.
+func (r *Request) getExecutor() *query.Executor {
+	if r.executor == nil {
+		r.executor = r.Client.NewExecutor()
+		r.executor.Memory, r.executor.ReportWarning, r.executor.ExpectLateWarnings = r.Memory, r.addWarning, r.ExpectLateWarnings
+	}
+	return r.executor
 }
 
 // CheckParameters rejects unknown and repeated names, which would otherwise be ignored.
@@ -130,58 +151,3 @@ func (r *Request) hasAnyParameter(names ...string) bool {
 }
 
 func (r *Request) hasIntegerTimes() bool { return r.Parameters.Get("time_format") == "ns" }
-
-func (r *Request) parseInterval() (series.Interval, error) {
-	start, err := r.convertTime("start")
-	if err != nil {
-		return series.Interval{}, err
-	}
-	end, err := r.convertTime("end")
-	if err != nil {
-		return series.Interval{}, err
-	}
-	return textformat.ParseInterval(start, end, time.Now())
-}
-
-func (r *Request) parseDuration(name string) (time.Duration, error) {
-	duration, err := textformat.ParseDuration(cmp.Or(r.Parameters.Get(name), "0"))
-	if err != nil {
-		return 0, invalidf("%s: %v", name, err)
-	}
-	return duration, nil
-}
-
-func (r *Request) parseCount(name string, defaultValue, minimum, maximum int) (int, error) {
-	text := cmp.Or(r.Parameters.Get(name), strconv.Itoa(defaultValue))
-	count, err := strconv.Atoi(text)
-	if err != nil || count < minimum || count > maximum {
-		return 0, invalidf("%s=%.32q, expected an integer from %d to %d", name, text, minimum, maximum)
-	}
-	return count, nil
-}
-
-func (r *Request) parseNumber(name string) (float64, error) {
-	number, ok := textformat.ParseFloat(r.Parameters.Get(name))
-	if !ok {
-		return 0, invalidf("%s=%.32q, expected a number", name, r.Parameters.Get(name))
-	}
-	return number, nil
-}
-
-// limitToData replaces each omitted bound of interval by that of the streams' points.
-func (r *Request) limitToData(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, error) {
-	if r.Parameters.Get("start") != "" && r.Parameters.Get("end") != "" {
-		return interval, nil
-	}
-	extent, hasPoints, err := r.Client.Extent(ctx, ids)
-	if !hasPoints {
-		return series.Interval{Start: interval.Start, End: interval.Start}, err
-	}
-	if r.Parameters.Get("start") == "" {
-		interval.Start = min(extent.Start, interval.End)
-	}
-	if r.Parameters.Get("end") == "" {
-		interval.End = max(extent.End, interval.Start)
-	}
-	return interval, nil
-}

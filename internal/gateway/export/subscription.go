@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/events"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -77,13 +78,15 @@ func parseSubscription(ctx context.Context, c *client.Client, parameters url.Val
 		return options, nil, err
 	}
 	options.Cursor = parameters.Get("cursor")
-	if request := (&Request{Parameters: parameters}); request.hasFilter() {
-		options.Filter, err = request.parseFilter()
-		return options, nil, err
-	}
-	listed, err = ParseStreams(ctx, c, parameters)
-	if err == nil && len(listed) == 0 {
-		err = invalidf("no stream is selected: the parameter stream is missing")
+	selection, err := parseSelection(parameters)
+	switch {
+	case err != nil:
+	case selection.Filter != nil:
+		options.Filter = *selection.Filter
+	case selection.IsEmpty():
+		err = query.ErrNoSelection
+	default:
+		listed, err = c.NewExecutor().ResolveCheckedStreams(ctx, selection)
 	}
 	return options, listed, err
 }

@@ -9,16 +9,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
-	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
-
-// maxJoinedStreams leaves room for the status stream of each.
-const maxJoinedStreams = client.MaxJoinStreams / 2
 
 var windowColumns = []table.Column{
 	{Name: "count", IsCount: true}, {Name: "min"}, {Name: "mean"}, {Name: "max"}, {Name: "stddev"}, {Name: "non_finite", IsCount: true},
@@ -27,141 +23,53 @@ var windowColumns = []table.Column{
 
 // streamTables is a result with one table for each stream.
 type streamTables struct {
-	streams []series.Stream
-	schema  table.Schema
-	parts   iter.Seq2[client.Part[series.Rows], error]
-	// groupRowCount is at most maxGroupRows.
-	groupRowCount int
+	query.Result[series.Part[series.Rows]]
+	plan   *query.Plan
+	schema table.Schema
 }
 
-func (r *Request) writeRaw(ctx context.Context) error { return r.writeSingle(ctx, r.openRaw) }
-
-func (r *Request) writeWindows(ctx context.Context) error { return r.writeSingle(ctx, r.openWindows) }
-
-func (r *Request) writeRawBatch(ctx context.Context) error { return r.writeBatch(ctx, r.openRaw) }
-
-func (r *Request) writeWindowsBatch(ctx context.Context) error {
-	return r.writeBatch(ctx, r.openWindows)
+func (r *Request) writeRaw(ctx context.Context) error {
+	return r.writeSingle(ctx, r.parseRawPlan, r.openRaw)
 }
 
-func convertParts[T, Result any](parts iter.Seq2[client.Part[T], error], convert func(T) Result) iter.Seq2[client.Part[Result], error] {
-	return func(yield func(client.Part[Result], error) bool) {
-		for part, err := range parts {
-			if !yield(client.Part[Result]{StreamIndex: part.StreamIndex, Data: convert(part.Data)}, err) {
-				return
-			}
-		}
-	}
+func (r *Request) writeWindows(ctx context.Context) error {
+	return r.writeSingle(ctx, r.parseWindowPlan, r.openWindows)
 }
 
-func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
-	data, err := r.selectDataset(ctx, r.Format.Name == "comtrade")
-	if err != nil {
-		return streamTables{}, err
+func (r *Request) parseRawPlan() (*query.Plan, error) {
+	plan, err := r.parsePlan()
+	if err == nil && r.IsCommand {
+		plan.Status.CountsFlagged = true
 	}
-	ctx, err = r.beginScan(ctx, &data)
-	if err != nil {
-		return streamTables{}, err
-	}
-	if r.Parameters.Has("count_flagged") && r.Parameters.Get("count_flagged") != "true" {
-		return streamTables{}, invalidf("count_flagged=%.32q, expected true", r.Parameters.Get("count_flagged"))
-	}
-	if r.IsCommand || r.Parameters.Has("count_flagged") {
-		if err := r.reportStoredFlags(ctx, data); err != nil {
-			return streamTables{}, err
-		}
-	}
+	return plan, err
+}
+
+func (r *Request) openRaw(ctx context.Context, plan *query.Plan) (streamTables, error) {
+	result, err := r.executor.ScanPoints(ctx, plan)
 	column := table.Column{Name: "value"}
 	if r.Format.Name == "json" {
 		column.Name = "values"
 	}
-	parts := convertParts(r.scanPoints(ctx, data), func(points series.Points) series.Rows {
-		return series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}
-	})
 	schema := table.Schema{Columns: []table.Column{column}, IntegerTimes: r.hasIntegerTimes()}
-	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
+	return streamTables{query.ConvertParts(result, series.Points.ToRows), plan, schema}, err
 }
 
-// reportStoredFlags warns about the flagged samples in the columns of data that keep them by default.
-func (r *Request) reportStoredFlags(ctx context.Context, data dataset) error {
-	switch {
-	case r.keepsFlaggedSamples():
-		return nil
-	case r.keepsStoredColumns():
-		return r.reportIncludedFlags(ctx, data.streams[:len(data.streams)-len(r.Parameters["quantity"])], data.interval)
-	case data.reader.StatusMask == 0:
-		return r.reportIncludedFlags(ctx, data.streams, data.interval)
-	default:
-		return nil
+func listWindowColumns(plan *query.Plan) []table.Column {
+	if plan.Status.CountsFlagged {
+		return windowColumns
 	}
+	return windowColumns[:len(windowColumns)-1]
 }
 
-func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
-	countsFlagged := r.Parameters.Has("count_flagged")
-	if countsFlagged && (r.Parameters.Get("count_flagged") != "true" || !r.summarizesStoredPoints()) {
-		return streamTables{}, invalidf("count_flagged=%.32q, expected true, without quantity, rate or mean=circular", r.Parameters.Get("count_flagged"))
+func (r *Request) openWindows(ctx context.Context, plan *query.Plan) (streamTables, error) {
+	result, err := r.executor.ScanWindows(ctx, plan)
+	schema := table.Schema{Columns: listWindowColumns(plan), IntegerTimes: r.hasIntegerTimes()}
+	if plan.Windows.MaxCount > 0 {
+		schema.WindowWidth = int64(result.Width)
 	}
-	data, err := r.selectDataset(ctx, r.Format.Name == "comtrade")
-	if err != nil {
-		return streamTables{}, err
-	}
-	mean, err := r.parseMean(data)
-	if err != nil {
-		return streamTables{}, err
-	}
-	ids := series.ListIDs(data.streams)
-	if r.isAnalysis() {
-		ids = data.listInputIDs()
-	}
-	interval, width, err := r.chooseWindows(ctx, ids, data.interval)
-	if err == nil {
-		ctx, err = r.reserveScan(ctx, data.streams)
-	}
-	if err != nil {
-		return streamTables{}, err
-	}
-	grid := quantity.WindowGrid{Interval: interval, Width: width}
-	summaries := r.startSummaries(ctx, data, grid, mean)
-	if data, err = r.prepareWindows(ctx, data, interval); err == nil {
-		err = r.checkScan(ctx, &data)
-	}
-	if err != nil {
-		return streamTables{}, err
-	}
-	schema := table.Schema{Columns: windowColumns[:len(windowColumns)-1], IntegerTimes: r.hasIntegerTimes()}
-	if countsFlagged {
-		schema.Columns = windowColumns
-	}
-	if r.Parameters.Has("max_windows") {
-		schema.WindowWidth = int64(width)
-	}
-	keepsFlagged := r.keepsFlaggedSamples()
-	parts := convertParts(r.scanWindows(ctx, summaries, data, grid, mean), func(windows []quantity.FilteredWindow) series.Rows {
-		return toWindowRows(windows, len(schema.Columns), keepsFlagged)
-	})
-	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
-}
-
-func (r *Request) chooseWindows(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, time.Duration, error) {
-	if r.Parameters.Has("width") == r.Parameters.Has("max_windows") {
-		return interval, 0, invalidf("expected exactly one of the parameters width and max_windows")
-	}
-	if r.Parameters.Has("width") {
-		width, err := r.parseDuration("width")
-		if err == nil && width == 0 {
-			err = invalidf("width=%.32q, expected a positive duration", r.Parameters.Get("width"))
-		}
-		if err == nil && r.Parameters.Get("start") == "" { // Anchor the windows at the Unix epoch.
-			interval.Start = min(series.MinTime/int64(width)*int64(width), interval.End)
-		}
-		return interval, width, err
-	}
-	maxCount, err := r.parseCount("max_windows", 0, 1, math.MaxInt32)
-	if err == nil {
-		interval, err = r.limitToData(ctx, ids, interval)
-	}
-	interval, width := interval.AlignWindows(maxCount)
-	return interval, width, err
+	return streamTables{query.ConvertParts(result.Result, func(windows []quantity.FilteredWindow) series.Rows {
+		return toWindowRows(windows, len(schema.Columns), plan.KeepsFlaggedSamples())
+	}), plan, schema}, err
 }
 
 // toWindowRows returns the first columnCount of windowColumns. It omits a window whose counts in those are all 0.
@@ -187,21 +95,34 @@ func toWindowRows(windows []quantity.FilteredWindow, columnCount int, keepsFlagg
 	return rows
 }
 
-func (r *Request) writeSingle(ctx context.Context, open func(context.Context) (streamTables, error)) error {
-	result, err := open(ctx)
+type (
+	planParser  func() (*query.Plan, error)
+	tableOpener func(context.Context, *query.Plan) (streamTables, error)
+)
+
+func openTables(ctx context.Context, parse planParser, open tableOpener) (streamTables, error) {
+	plan, err := parse()
+	if err != nil {
+		return streamTables{}, err
+	}
+	return open(ctx, plan)
+}
+
+func (r *Request) writeSingle(ctx context.Context, parse planParser, open tableOpener) error {
+	result, err := openTables(ctx, parse, open)
 	if err != nil {
 		return err
 	}
-	if len(result.streams) > 1 {
-		return invalidf("%d streams are selected, expected one; /v1/batch/raw, /v1/batch/windows and /v1/join read several", len(result.streams))
+	if len(result.Streams) > 1 {
+		return invalidf("%d streams are selected, expected one; /v1/batch/raw, /v1/batch/windows and /v1/join read several", len(result.Streams))
 	}
-	if r.Format.Name != "json" && len(result.streams) == 1 {
-		if result.schema.Columns, err = r.describeValueColumns(ctx, result.streams, result.schema.Columns); err != nil {
+	if r.Format.Name != "json" && len(result.Streams) == 1 {
+		if result.schema.Columns, err = r.describeValueColumns(ctx, result); err != nil {
 			return err
 		}
 	}
 	return r.writeTable(ctx, r.Output, result.schema, func(yield func(series.Rows, error) bool) {
-		result.parts(func(part client.Part[series.Rows], err error) bool { return yield(part.Data, err) })
+		result.Parts(func(part series.Part[series.Rows], err error) bool { return yield(part.Data, err) })
 	})
 }
 
@@ -224,27 +145,19 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	data, err := r.selectDataset(ctx, true)
+	plan, err := r.parsePlan()
 	if err != nil {
 		return err
 	}
-	if streamCount := max(len(data.streams), quantity.CountInputStreams(data.quantities)); streamCount > maxJoinedStreams {
-		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", streamCount, maxJoinedStreams)
-	}
-	if err := r.reserveMemory(ctx, max(len(data.streams), len(data.listInputIDs()))*joinedStreamBytes); err != nil {
-		return err
-	}
-	ctx, err = r.beginScan(ctx, &data)
+	plan.Selection.MustExist, plan.Status.CountsFlagged = true, true
+	result, err := r.executor.Join(ctx, plan)
 	if err != nil {
-		return err
-	}
-	if err := r.reportStoredFlags(ctx, data); err != nil {
 		return err
 	}
 	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes(), TriggerTime: triggerTime}
-	for index, stream := range data.streams {
+	for index, stream := range result.Streams {
 		column := describeColumn(stream)
-		column.IsComputed = index >= len(data.streams)-len(r.Parameters["quantity"])
+		column.IsComputed = index >= len(result.Streams)-len(plan.Quantities)
 		if r.Format.Name == "comtrade" {
 			if column.Multiplier, column.Offset, err = quantity.FindLinearCalibration(stream); err != nil {
 				return err
@@ -252,7 +165,7 @@ func (r *Request) writeJoin(ctx context.Context) error {
 		}
 		schema.Columns = append(schema.Columns, column)
 	}
-	return r.writeTable(ctx, r.Output, schema, r.scanRows(ctx, data))
+	return r.writeTable(result.Context, r.Output, schema, result.Parts)
 }
 
 // parseTrigger returns nil if the request has no trigger time.
@@ -290,10 +203,11 @@ func describeColumn(stream series.Stream) table.Column {
 	return column
 }
 
-// describeValueColumns returns columns, which have the values of one stream or their statistics, with its unit and its calibration.
-func (r *Request) describeValueColumns(ctx context.Context, streams []series.Stream, columns []table.Column) (channels []table.Column, err error) {
+// describeValueColumns returns the columns of result, which have the values of one stream or their statistics, with its unit and its calibration.
+func (r *Request) describeValueColumns(ctx context.Context, result streamTables) (channels []table.Column, err error) {
+	streams, columns := result.Streams, result.schema.Columns
 	if !r.Parameters.Has("quantity") && (r.Format.Name != "csv" || r.IsCommand) { // Only a CSV file has metadata.
-		if streams, err = r.describeStreams(ctx, r.Client, streams); ignoreDamagedMetadata(err) != nil {
+		if streams, err = r.executor.DescribeStreams(ctx, result.plan.Selection, streams); query.IgnoreDamagedMetadata(err) != nil {
 			return nil, err
 		}
 	}

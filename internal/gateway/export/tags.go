@@ -23,7 +23,7 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 	if err := CheckParameters(r.Parameters, []string{"stream", "id", "prefix", "contains", "tag"}); err != nil {
 		return nil, err
 	}
-	streams, err := r.selectStreams(ctx, true)
+	streams, _, err := r.selectExistingStreams(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 	}
 	streamBytes := int(record.MeasureMetadata("", changes)) + series.MaxNameBytes
 	callStreamCount := max(min(tagUpdateCallBytes/streamBytes, len(streams)), 1)
-	if err := r.reserveMemory(ctx, callStreamCount*streamBytes*tagUpdateCopyCount); err != nil {
+	if err := r.getExecutor().ReserveMemory(ctx, callStreamCount*streamBytes*tagUpdateCopyCount); err != nil {
 		return nil, err
 	}
 	for batch := range slices.Chunk(streams, callStreamCount) {

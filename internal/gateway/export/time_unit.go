@@ -1,7 +1,6 @@
 package export
 
 import (
-	"context"
 	"net/url"
 	"regexp"
 	"slices"
@@ -9,7 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
-	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/internal/query"
 )
 
 // A number is a plausible Unix time in a unit if it is between the years 2001 and 2096.
@@ -18,11 +17,8 @@ const (
 	maxPlausibleSeconds = 4_000_000_000
 )
 
-const (
-	// minDoubtfulTime is the lowest number that can be meant as a year.
-	minDoubtfulTime = 1970
-	endOf1970       = int64(365 * 24 * time.Hour)
-)
+// minDoubtfulTime is the lowest number that can be meant as a year.
+const minDoubtfulTime = 1970
 
 var (
 	coarseTimeUnits = []string{"s", "ms", "us"}
@@ -45,19 +41,6 @@ func (r *Request) convertTime(name string) (string, error) {
 	return strconv.FormatInt(nanoseconds, 10), nil
 }
 
-// checkTimeUnit refuses the result of findDoubtfulTime, unless streams have points in 1970 or earlier, to which it can refer.
-func (r *Request) checkTimeUnit(ctx context.Context, streams []series.Stream) error {
-	name := r.findDoubtfulTime()
-	if name == "" {
-		return nil
-	}
-	extent, hasPoints, err := r.Client.Extent(ctx, series.ListIDs(streams))
-	if !hasPoints || extent.Start < endOf1970 {
-		return err
-	}
-	return r.describeDoubtfulTime(name)
-}
-
 // findDoubtfulTime returns the name of a parameter that lacks a time_unit and is in 1970 as nanoseconds, or "".
 func (r *Request) findDoubtfulTime() string {
 	for _, name := range []string{"start", "end", "time", "trigger"} {
@@ -71,7 +54,7 @@ func (r *Request) findDoubtfulTime() string {
 // isDoubtfulTime reports whether text is in 1970 as nanoseconds, as Unix times in coarser units and dates such as 20240131 are.
 func isDoubtfulTime(text string) bool {
 	number, err := strconv.ParseInt(text, 10, 64)
-	return err == nil && number >= minDoubtfulTime && number < endOf1970
+	return err == nil && number >= minDoubtfulTime && number < query.EndOf1970
 }
 
 // checkServerTimes refuses a doubtful time in the parameters with the given names, which refer to the servers' clocks.

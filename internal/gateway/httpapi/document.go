@@ -8,8 +8,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -42,8 +42,8 @@ func (a *api) bufferBody(handler handlerFunc) handlerFunc {
 type documentLeaseKey struct{}
 
 // getDocumentMemory returns the memory of a request of bufferBody, to which it adds the streams that it selects.
-func getDocumentMemory(request *http.Request) *export.Memory {
-	return &export.Memory{Required: request.Context().Value(documentLeaseKey{}).(*budget.Lease)}
+func getDocumentMemory(request *http.Request) *query.Memory {
+	return &query.Memory{Required: request.Context().Value(documentLeaseKey{}).(*budget.Lease)}
 }
 
 // readDocument decodes the JSON body of a request of bufferBody, and rejects unknown members.

@@ -37,7 +37,7 @@ func searchWithClient(t *testing.T, connection *client.Client, name string, thre
 			result.addExcursion(name, run)
 		}
 		for _, warning := range part.Warnings {
-			result.addWarning(pb.NewWarning(warning))
+			result.addWarning(pb.NewWarnings([]series.Warning{warning})[0])
 		}
 	}
 	return result

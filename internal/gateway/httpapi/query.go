@@ -20,6 +20,7 @@ import (
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -46,7 +47,7 @@ var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, r
 
 func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		memory := &export.Memory{
+		memory := &query.Memory{
 			Required: a.queryPool.NewLease(func() { interruptConnection(response) }),
 			Optional: a.readAheadPool.NewLease(nil),
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,7 +22,7 @@ const literalIDCheckInterval = time.Minute
 type literalIDGuard struct {
 	pbconnect.QueryServiceHandler
 	pbconnect.SubscriptionServiceHandler
-	api *lazyAPI
+	reader source.Reader
 }
 
 // Query does not check Describe, because the analyses of 0.4.0 then search by name, which finds the right stream.
@@ -75,10 +76,7 @@ func (g literalIDGuard) checkIDs(ctx context.Context, encodedIDs [][]byte, snaps
 	if len(ids) == 0 {
 		return nil
 	}
-	if err := g.api.start(ctx); err != nil {
-		return err
-	}
-	return g.api.client.WithSnapshot(series.Snapshot{ID: snapshot, Interval: series.AllTime}).CheckLiteralIDs(ctx, ids)
+	return g.reader.WithSnapshot(series.Snapshot{ID: snapshot, Interval: series.AllTime}).CheckLiteralIDs(ctx, ids)
 }
 
 func derivesKeyedIDs(ctx context.Context) bool {

@@ -23,6 +23,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -58,7 +59,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 		connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) },
 	}
 	defer api.close()
-	serveNode(env, component, config, api)
+	serveNode(env, component, config)
 	serveAuditLog(env, component, objects)
 	if err := checkAdvertisedAddress(ctx, env); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
@@ -78,7 +79,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 }
 
 // serveNode registers the write stream, the RPCs and the metrics.
-func serveNode(env *server.Environment, component *node.Node, config node.Config, api *lazyAPI) {
+func serveNode(env *server.Environment, component *node.Node, config node.Config) {
 	trees := component.GetTreeStore().(*tree.Store)
 	snapshots := component.GetSnapshotService()
 	status := clusterstatus.NewService(clusterstatus.Dependencies{
@@ -88,8 +89,14 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
 	ticketed, audited := access.RequireTickets(), env.Audit.NewHandlerOption(env.Config.Snapshot)
 	limitCalls := transport.NewCallLimiter()
-	queries := query.NewAnalysisService(query.NewService(component, snapshots, trees, api.openSearcher), component.GetFormerNames)
-	reads := literalIDGuard{queries, streamingService{component}, api}
+	peers := &query.Peers{
+		Scheduler: task.System, ConfigStore: env.Config, Address: config.Address,
+		Connect: func(address string) source.Owner {
+			return transport.NewClient(env.Dialer, address, pbconnect.NewQueryServiceClient)
+		},
+	}
+	queries := query.NewService(component, snapshots, trees, peers)
+	reads := literalIDGuard{queries, streamingService{component}, source.NewReader(task.System, peers.NewRouter(queries))}
 	serveForwarding(env, component)
 	serveWrites(env, component)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))

@@ -9,11 +9,9 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/httpapi"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
-	"github.com/phasordb/phasordb/internal/server/node/query"
-	"github.com/phasordb/phasordb/series"
 )
 
-// lazyAPI starts the HTTP API at its first request, or at the first search that needs its client. That client keeps
+// lazyAPI starts the HTTP API at its first request. Its client keeps
 // a routing table and a stream of heartbeats, which a node that serves only the Go client does not need.
 type lazyAPI struct {
 	connect        func(context.Context) (*client.Client, error)
@@ -46,26 +44,6 @@ func (a *lazyAPI) start(ctx context.Context) (err error) {
 		httpapi.Register(a.mux, a.client, a.organizations, a.getClusterTime)
 	}
 	return nil
-}
-
-// openSearcher implements query.SearcherOpener.
-func (a *lazyAPI) openSearcher(ctx context.Context, id series.SnapshotID) (query.Searcher, error) {
-	if err := a.start(ctx); err != nil {
-		return nil, err
-	}
-	if id == 0 {
-		return a.client, nil
-	}
-	snapshots, err := a.client.ListSnapshots(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, snapshot := range snapshots {
-		if snapshot.ID == id {
-			return a.client.WithSnapshot(snapshot), nil
-		}
-	}
-	return nil, series.Errorf(series.CodeNotFound, "snapshot %s does not exist", id)
 }
 
 func (a *lazyAPI) close() {

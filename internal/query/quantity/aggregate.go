@@ -29,7 +29,7 @@ func aggregatePoints[T any](ctx context.Context, parts iter.Seq2[series.Points, 
 					return nil
 				})
 			}
-			if !yield(state.takeResults(false), err) || err != nil {
+			if results := state.takeResults(false); (len(results) > 0 || err != nil) && !yield(results, err) || err != nil {
 				return
 			}
 		}

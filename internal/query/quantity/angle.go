@@ -8,9 +8,6 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// IsAngle reports whether the values of stream wrap.
-func IsAngle(stream series.Stream) bool { return angle.InferFullTurn(stream) != 0 }
-
 // MayWrapInRadians reports whether window may contain a wrap if its values are radians.
 func MayWrapInRadians(window series.Window) bool {
 	return angle.MayContainWrap(window, angle.RadiansPerTurn)

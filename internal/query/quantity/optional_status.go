@@ -1,6 +1,7 @@
 package quantity
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -9,15 +10,14 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/platform/statusname"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// minListedCount is the number of streams from which one listing is cheaper than a lookup of each possible status stream.
-	minListedCount = 64
+	// MinListedCount is the number of streams from which one listing is cheaper than a lookup of each possible status stream.
+	MinListedCount = 64
 	// prefetchTimeout bounds the wait for a range that the query may not need.
 	prefetchTimeout = 100 * time.Millisecond
 )
@@ -36,38 +36,44 @@ type prefetchedCatalog struct {
 	isFetched chan struct{}
 }
 
-// PrefetchStatusStreams returns a catalog that describes a few streams and their likely status streams in one round trip, which starts
-// in the background. Their tags, the status streams beside them and those above them would otherwise take one each.
-func PrefetchStatusStreams(ctx context.Context, catalog Catalog, streams []series.Stream) Catalog {
-	if len(streams) >= minListedCount {
-		return catalog
+// ListCandidateIDs returns the streams that the lookup of the status stream of stream can need.
+func ListCandidateIDs(source Source, stream series.Stream) (ids []series.StreamID) {
+	if stream.Tags["status_stream"] == statusname.None {
+		return nil
 	}
-	isListed := map[series.StreamID]bool{}
-	for _, stream := range streams {
-		isListed[stream.ID] = true
-		if stream.Name != stream.ID.String() {
-			for _, name := range slices.Concat(listStatusNames(stream), listParentStatusNames(stream)) {
-				isListed[catalog.ResolveName(name).ID] = true
-			}
-		}
+	for _, name := range slices.Concat(listStatusNames(stream), listParentStatusNames(stream)) {
+		ids = append(ids, source.ResolveName(name).ID)
 	}
-	prefetched := prefetchedCatalog{catalog, map[series.StreamID]*series.Stream{}, make(chan struct{})}
-	go func() {
+	return ids
+}
+
+// PrefetchStreams returns a catalog that describes ids in one round trip, which starts in the background.
+// The tags of a stream, the status streams beside it and those above it would otherwise take one each.
+func PrefetchStreams(ctx context.Context, catalog Catalog, ids []series.StreamID) Catalog {
+	scheduler := catalog.GetScheduler()
+	prefetched := prefetchedCatalog{catalog, make(map[series.StreamID]*series.Stream, len(ids)), make(chan struct{})}
+	scheduler.Go(func() {
 		defer close(prefetched.isFetched)
-		ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
+		ctx, cancel := scheduler.WithTimeout(ctx, prefetchTimeout)
 		defer cancel()
-		ids := slices.Collect(maps.Keys(isListed))
+		ids = compactIDs(ids)
 		if described, err := catalog.Describe(ctx, ids); err == nil { // The query may not need a stream that fails.
 			for index, id := range ids {
 				prefetched.streams[id] = described[index]
 			}
 		}
-	}()
+	})
 	return prefetched
 }
 
+// compactIDs returns the distinct elements of ids, in its memory.
+func compactIDs(ids []series.StreamID) []series.StreamID {
+	slices.SortFunc(ids, func(left, right series.StreamID) int { return bytes.Compare(left[:], right[:]) })
+	return slices.Compact(ids)
+}
+
 func (c prefetchedCatalog) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	<-c.isFetched
+	c.GetScheduler().Select(task.Channels{c.isFetched})
 	streams := make([]*series.Stream, len(ids))
 	for index, id := range ids {
 		var isKnown bool
@@ -115,7 +121,7 @@ func newUncheckedWarning(stream series.Stream, reason string) series.Warning {
 
 // selectInputsNearStatuses removes inputs that cannot have a status stream, because none is beside, above or below their names.
 func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*input) ([]*input, error) {
-	if len(inputs) < minListedCount {
+	if len(inputs) < MinListedCount {
 		return inputs, nil
 	}
 	prefix := inputs[0].stream.Name
@@ -189,29 +195,25 @@ func (r Reader) FindExcludedPoints(ctx context.Context, stored []*Quantity, poin
 		}
 	}
 	words := make([][]series.Window, len(points))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentScans)
-	for pointTime, indexes := range indexesByTime {
-		group.Go(func() error {
-			var ids []series.StreamID
-			positions := map[series.StreamID]int{}
-			for _, index := range indexes {
-				id := stored[index].inputs[0].status.ID
-				if _, isListed := positions[id]; !isListed {
-					positions[id], ids = len(ids), append(ids, id)
-				}
+	times := slices.Sorted(maps.Keys(indexesByTime))
+	err := r.Source.GetScheduler().ForEach(ctx, len(times), maxConcurrentScans, func(ctx context.Context, timeIndex int) error {
+		var ids []series.StreamID
+		pointTime, positions := times[timeIndex], map[series.StreamID]int{}
+		for _, index := range indexesByTime[pointTime] {
+			id := stored[index].inputs[0].status.ID
+			if _, isListed := positions[id]; !isListed {
+				positions[id], ids = len(ids), append(ids, id)
 			}
-			windows, err := r.Source.WindowsMany(groupContext, ids, series.Interval{Start: pointTime, End: pointTime + 1}, 1)
-			if err != nil {
-				return err
-			}
-			for _, index := range indexes {
-				words[index] = windows[positions[stored[index].inputs[0].status.ID]]
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
+		}
+		windows, err := r.Source.WindowsMany(ctx, ids, series.Interval{Start: pointTime, End: pointTime + 1}, 1)
+		if err != nil {
+			return err
+		}
+		for _, index := range indexesByTime[pointTime] {
+			words[index] = windows[positions[stored[index].inputs[0].status.ID]]
+		}
+		return nil
+	})
 	results := map[int]bool{}
 	for index, windows := range words {
 		if len(windows) > 0 {

@@ -10,12 +10,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
 
-// Source reads stored streams. *client.Client implements it. The means of its windows may be arithmetic.
+// Source reads stored streams. source.Reader implements it. The means of its windows may be arithmetic.
 type Source interface {
+	GetScheduler() task.Scheduler
 	ResolveName(name string) series.Stream
 	MayHaveOwnStatusStreams() bool
 	Describe(context.Context, []series.StreamID) ([]*series.Stream, error)
@@ -25,7 +27,7 @@ type Source interface {
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)
 	Ends(context.Context, []series.StreamID) ([]int64, error)
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)
-	// ScanExcursions is called only with series.Threshold.UsesStoredValues.
+	// ScanExcursions compares the stored values.
 	ScanExcursions(context.Context, []series.StreamID, series.Interval, series.Threshold) iter.Seq2[series.Part[[]series.Excursion], error]
 }
 
@@ -89,8 +91,14 @@ func (q *Quantity) isStored() bool {
 	return q.result.input != nil && q.result.input.calibration == identityCalibration
 }
 
-// getFullTurn returns the period at which the values of q wrap, or 0.
-func (q *Quantity) getFullTurn() float64 {
+// IsComputed reports whether the values of q differ from those of a stored stream.
+func (q *Quantity) IsComputed() bool { return !q.isStored() }
+
+// IsAngle reports whether the values of q wrap.
+func (q *Quantity) IsAngle() bool { return q.GetFullTurn() != 0 }
+
+// GetFullTurn returns the period at which the values of q wrap, or 0.
+func (q *Quantity) GetFullTurn() float64 {
 	switch {
 	case q.isStored():
 		return q.result.input.fullTurn

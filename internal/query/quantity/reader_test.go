@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -33,6 +34,8 @@ func (s memorySource) Describe(_ context.Context, ids []series.StreamID) ([]*ser
 	}
 	return streams, nil
 }
+
+func (memorySource) GetScheduler() task.Scheduler { return task.System }
 
 func (memorySource) ResolveName(name string) series.Stream { return series.Named(name) }
 

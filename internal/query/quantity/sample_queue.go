@@ -48,7 +48,7 @@ type sampleQueue struct {
 
 func (r *Resampling) newSampleQueue(resampled *Quantity, method Method) *sampleQueue {
 	q := &sampleQueue{
-		rate: r.Rate, method: method, fullTurn: resampled.getFullTurn(), radius: r.getRadius(),
+		rate: r.Rate, method: method, fullTurn: resampled.GetFullTurn(), radius: r.getRadius(),
 		maxDistance: uint64(r.getMaxDistance()), hasMaxGap: r.MaxGap > 0, buffer: lookaheadBuffer{maxDistance: uint64(r.getNeighborDistance())},
 	}
 	emit := func(row series.Point) { q.filtered = append(q.filtered, row) }

@@ -3,8 +3,10 @@ package quantity
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,46 +30,43 @@ func ConcatenateScans[T any](streamCount int, open func(index int) iter.Seq2[T, 
 	}
 }
 
-// PrefetchScans is ConcatenateScans with several scans in progress. A scan must not reuse its parts.
-func PrefetchScans[T any](ctx context.Context, streamCount int, open func(ctx context.Context, index int) iter.Seq2[T, error],
+// prefetchScans is ConcatenateScans with up to scanCount scans in progress. A scan must not reuse its parts.
+func prefetchScans[T any](ctx context.Context, scheduler task.Scheduler, streamCount, scanCount int, open func(ctx context.Context, index int) iter.Seq2[T, error],
 ) iter.Seq2[series.Part[T], error] {
-	type result struct {
-		data T
-		err  error
-	}
-	workerCount := selectScanCount(ctx)
 	if streamCount > 1 {
 		ctx = budget.WithShortage(ctx) // Concurrent scans share the memory of one.
 	}
 	return func(yield func(series.Part[T], error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		// A worker does not stop at ctx.Done, because the consumer must receive the error of a canceled scan.
-		isAbandoned := make(chan struct{})
-		defer close(isAbandoned)
-		runScan := func(index int, results chan<- result) {
-			defer close(results)
-			for data, err := range open(ctx, index) {
-				select {
-				case results <- result{data, err}:
-				case <-isAbandoned:
-					return
-				}
+		var started []iter.Seq2[T, error]
+		ConcatenateScans(streamCount, func(index int) iter.Seq2[T, error] {
+			for len(started) < min(scanCount, streamCount-index) {
+				started = append(started, task.Prefetch(ctx, scheduler, open(ctx, index+len(started))))
 			}
+			scan := started[0]
+			started = started[1:]
+			return scan
+		})(yield)
+	}
+}
+
+// joinLimiter is a Source whose joins each hold a permit.
+type joinLimiter struct {
+	Source
+	permits task.Semaphore
+}
+
+// LimitJoins returns a Source that bounds the memory of its reads of points. No consumer of a join may wait for another join.
+func LimitJoins(source Source, permits task.Semaphore) Source { return joinLimiter{source, permits} }
+
+func (l joinLimiter) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		if !l.permits.AcquireUnlessDone(ctx) {
+			yield(series.Rows{}, series.AsError(ctx.Err()))
+			return
 		}
-		var queue []chan result
-		for index := range streamCount {
-			for len(queue) < min(workerCount, streamCount-index) {
-				results := make(chan result, 1)
-				go runScan(index+len(queue), results)
-				queue = append(queue, results)
-			}
-			for next := range queue[0] {
-				if !yield(series.Part[T]{StreamIndex: index, Data: next.data}, next.err) || next.err != nil {
-					return
-				}
-			}
-			queue = queue[1:]
-		}
+		defer l.permits.Release()
+		l.Source.Join(ctx, ids, interval, tolerance)(yield)
 	}
 }

@@ -18,6 +18,9 @@ const (
 	minNominalWindowCount = 16
 )
 
+// summarySearchFactor raises the concurrency of searches that read points only near flagged samples, and otherwise wait for their owners.
+const summarySearchFactor = 16
+
 var errNoLevel = errors.New("it has no positive value from which relative_to=median can estimate its level")
 
 // Search finds the excursions of quantities, for every interface. Its slices have one element for each quantity.
@@ -31,6 +34,8 @@ type Search struct {
 	// With Nominals or EstimatesNominals, Threshold is a fraction of the nominal value of each quantity.
 	Nominals          []float64
 	EstimatesNominals bool
+	// If MaxCount is not 0, the search of a quantity ends once it has yielded more excursions.
+	MaxCount int
 
 	// totals summarize the first input of each quantity in the interval.
 	totals [][]series.Window
@@ -45,8 +50,9 @@ type SearchResult struct {
 }
 
 // NewStreamSearch returns the default search of ids, which calibrates their values and excludes samples with a bad status word.
-func NewStreamSearch(ctx context.Context, source Source, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
+func NewStreamSearch(ctx context.Context, reader Reader, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
 ) (*Search, []series.Warning, error) {
+	source := reader.Source
 	streams, err := source.Describe(ctx, ids)
 	if err != nil {
 		return nil, nil, err
@@ -63,7 +69,6 @@ func NewStreamSearch(ctx context.Context, source Source, ids []series.StreamID, 
 	if err := FindStatusStreams(ctx, source, quantities, false); err != nil {
 		return nil, nil, err
 	}
-	reader := Reader{Source: source, StatusMask: series.BadStatusMask}
 	warnings, err := reader.WaitForStatusWords(ctx, quantities, interval)
 	if err != nil {
 		return nil, nil, err
@@ -80,7 +85,12 @@ func (s *Search) ScanResults(ctx context.Context) iter.Seq2[series.Part[SearchRe
 			yield(series.Part[SearchResult]{}, err)
 			return
 		}
-		for part, err := range PrefetchScans(ctx, len(s.Quantities), s.searchQuantity) {
+		scheduler, scanCount := s.Reader.Source.GetScheduler(), selectScanCount(ctx)
+		if s.Reader.Resampling == nil && !slices.ContainsFunc(s.Quantities, (*Quantity).needsPoints) {
+			s.Reader.Source = LimitJoins(s.Reader.Source, scheduler.NewSemaphore(scanCount))
+			scanCount *= summarySearchFactor
+		}
+		for part, err := range prefetchScans(ctx, scheduler, len(s.Quantities), scanCount, s.searchQuantity) {
 			if !yield(part.Data, err) {
 				return
 			}
@@ -110,9 +120,12 @@ func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series
 		if err == nil {
 			threshold := s.Threshold
 			threshold.Value *= nominal
-			result := SearchResult{Nominal: nominal}
+			result, count := SearchResult{Nominal: nominal}, 0
 			for result.Excursions, err = range s.scanExcursions(ctx, index, threshold) {
 				if err == nil && !yield(series.Part[SearchResult]{StreamIndex: index, Data: result}, nil) {
+					return
+				}
+				if count += len(result.Excursions); s.MaxCount > 0 && count > s.MaxCount && err == nil {
 					return
 				}
 			}
@@ -127,6 +140,12 @@ func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series
 			yield(series.Part[SearchResult]{StreamIndex: index, Warnings: warnings}, nil)
 		}
 	}
+}
+
+// needsPoints reports whether the summaries of a stored stream cannot answer a search of q.
+func (q *Quantity) needsPoints() bool {
+	stored, _ := q.splitCalibration()
+	return stored == nil
 }
 
 // scanExcursions lets the owner of a stored stream search its summaries.

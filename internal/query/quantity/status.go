@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
@@ -14,7 +15,7 @@ func listStatusNames(stream series.Stream) []string {
 	if name := stream.Tags["status_stream"]; name != "" {
 		return []string{name}
 	}
-	names := statusname.ListCandidates(stream.BaseName(), stream.Tags["unit"])
+	names := keepNamesOfKey(stream, statusname.ListCandidates(stream.BaseName(), stream.Tags["unit"]))
 	if hasStatusColumn(stream) {
 		return append(names, getStatusColumnName(stream))
 	}
@@ -30,7 +31,16 @@ func listParentStatusNames(stream series.Stream) []string {
 	if hasStatusColumn(stream) {
 		return []string{getStatusColumnName(stream)}
 	}
-	return statusname.ListParentCandidates(stream.BaseName(), stream.Tags["unit"])
+	return keepNamesOfKey(stream, statusname.ListParentCandidates(stream.BaseName(), stream.Tags["unit"]))
+}
+
+// keepNamesOfKey removes those of names that lack the placement key of stream, if it has one. The lookup then needs only its range.
+func keepNamesOfKey(stream series.Stream, names []string) []string {
+	length := strings.Index(stream.Name, series.KeySeparator)
+	if length < 0 || stream.ID.Version() != series.KeyedIDVersion || stream.BaseName() != stream.Name {
+		return names
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stream.Name[:length+len(series.KeySeparator)]) })
 }
 
 // hasStatusColumn reports whether stream has status words below its name, and no tag that selects its status stream.

@@ -5,15 +5,13 @@ import (
 	"slices"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
 )
 
-// checkParentStatuses fails if the result in interval depends on whether the parentStatus of an input is its status stream.
-func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity, interval series.Interval) error {
+// CheckParentStatuses fails if the result in interval depends on whether the parentStatus of an input is its status stream.
+func (r Reader) CheckParentStatuses(ctx context.Context, quantities []*Quantity, interval series.Interval) error {
 	var inputs []*input
 	for _, q := range quantities {
 		inputs = append(inputs, q.inputs...)
@@ -27,12 +25,10 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 	if err != nil {
 		return err
 	}
-	group, groupContext := errgroup.WithContext(budget.WithShortage(ctx))
-	group.SetLimit(selectScanCount(ctx))
-	for _, input := range slices.DeleteFunc(inputs, func(i *input) bool { return counts[i.parentStatus.ID] == 0 }) {
-		group.Go(func() error { return r.checkParentStatus(groupContext, input, interval) })
-	}
-	return group.Wait()
+	inputs = slices.DeleteFunc(inputs, func(i *input) bool { return counts[i.parentStatus.ID] == 0 })
+	return r.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(inputs), selectScanCount(ctx), func(ctx context.Context, index int) error {
+		return r.checkParentStatus(ctx, inputs[index], interval)
+	})
 }
 
 func listParentStatusIDs(quantities []*Quantity) (ids []series.StreamID) {

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/storage/summary"
@@ -46,7 +45,7 @@ func (c ExcludedCounts) ListWarnings(quantities ...*Quantity) (warnings []series
 // CountExcluded counts the words in interval that match the StatusMask, for each status stream of quantities.
 // It fails if it is ambiguous whether a sample is excluded.
 func (r Reader) CountExcluded(ctx context.Context, quantities []*Quantity, interval series.Interval) (ExcludedCounts, error) {
-	if err := r.checkParentStatuses(ctx, quantities, interval); err != nil {
+	if err := r.CheckParentStatuses(ctx, quantities, interval); err != nil {
 		return nil, err
 	}
 	return r.countExcludedWords(ctx, series.ListIDs(listStatusStreams(quantities...)), interval)
@@ -59,15 +58,19 @@ func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, i
 		return nil, err
 	}
 	counts := make([]uint64, len(ids))
-	group, groupContext := errgroup.WithContext(budget.WithShortage(ctx)) // Concurrent scans share the memory of one.
-	group.SetLimit(selectScanCount(ctx))
-	for index, id := range ids {
-		group.Go(func() (err error) {
-			counts[index], err = r.countExcludedInWindows(groupContext, id, grid, windows[index])
-			return err
-		})
+	var flaggedIndexes []int
+	for index := range ids {
+		if slices.ContainsFunc(windows[index], r.mayExclude) {
+			flaggedIndexes = append(flaggedIndexes, index)
+		}
 	}
-	if err := group.Wait(); err != nil {
+	// Concurrent scans share the memory of one.
+	err = r.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(flaggedIndexes), selectScanCount(ctx), func(ctx context.Context, position int) (err error) {
+		index := flaggedIndexes[position]
+		counts[index], err = r.countExcludedInWindows(ctx, ids[index], grid, windows[index])
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	excluded := ExcludedCounts{}

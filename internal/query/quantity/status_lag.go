@@ -3,10 +3,8 @@ package quantity
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -22,7 +20,8 @@ const (
 // so filler could be read before its status word. The scan therefore omits the samples that arrive ahead of their words after
 // this call, and the call waits briefly for the words of the others. It returns a warning for each status stream that still lacks some.
 func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, interval series.Interval) (warnings []series.Warning, _ error) {
-	liveStart := time.Now().Add(-maxLiveAge).UnixNano()
+	scheduler := r.Source.GetScheduler()
+	liveStart := scheduler.Now().Add(-maxLiveAge).UnixNano()
 	if r.Resampling != nil {
 		interval = r.Resampling.addMargins(interval)
 	}
@@ -45,7 +44,7 @@ func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, 
 			requiredEnds[input.status.ID] = max(requiredEnds[input.status.ID], end)
 		}
 	}
-	for deadline := time.Now().Add(statusTimeout); time.Now().Before(deadline); {
+	for deadline := scheduler.Now().Add(statusTimeout); scheduler.Now().Before(deadline); {
 		ids = nil
 		for id, requiredEnd := range requiredEnds {
 			if ends[id] < requiredEnd && ends[id] >= requiredEnd-int64(maxStatusLag) {
@@ -55,7 +54,7 @@ func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, 
 		if len(ids) == 0 {
 			break
 		}
-		task.System.Sleep(ctx, statusPollInterval)
+		scheduler.Sleep(ctx, statusPollInterval)
 		if err := r.fetchEnds(ctx, ids, ends); err != nil {
 			return nil, err
 		}
@@ -77,8 +76,7 @@ func (r Reader) fetchEnds(ctx context.Context, ids []series.StreamID, ends map[s
 	if len(ids) == 0 {
 		return nil
 	}
-	slices.SortFunc(ids, func(left, right series.StreamID) int { return slices.Compare(left[:], right[:]) })
-	ids = slices.Compact(ids)
+	ids = compactIDs(ids)
 	fetched, err := r.Source.Ends(ctx, ids)
 	for index, end := range fetched {
 		ends[ids[index]] = end

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -14,41 +15,16 @@ type WindowScanner func(ctx context.Context, ids []series.StreamID, interval ser
 
 // StartScan begins the scan of a single stream, so that it overlaps the lookup of its status stream. The result is scan, except that
 // one call with the same arguments continues that scan. The caller must cancel ctx.
-func StartScan(ctx context.Context, scan WindowScanner, ids []series.StreamID, grid WindowGrid) WindowScanner {
+func StartScan(ctx context.Context, scheduler task.Scheduler, scan WindowScanner, ids []series.StreamID, grid WindowGrid) WindowScanner {
 	if len(ids) != 1 {
 		return scan
 	}
-	type result struct {
-		part series.Part[[]series.Window]
-		err  error
-	}
-	results := make(chan result)
-	var interruption error
-	go func() {
-		defer close(results)
-		for part, err := range scan(ctx, ids, grid.Interval, grid.Width) {
-			select {
-			case results <- result{part, err}:
-			case <-ctx.Done():
-				interruption = series.AsError(ctx.Err())
-				return
-			}
-		}
-	}()
+	started := task.Prefetch(ctx, scheduler, scan(ctx, ids, grid.Interval, grid.Width))
 	return func(ctx context.Context, scannedIDs []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[series.Part[[]series.Window], error] {
 		if !slices.Equal(scannedIDs, ids) || grid != (WindowGrid{interval, width}) {
 			return scan(ctx, scannedIDs, interval, width)
 		}
-		return func(yield func(series.Part[[]series.Window], error) bool) {
-			for next := range results {
-				if !yield(next.part, next.err) || next.err != nil {
-					return
-				}
-			}
-			if interruption != nil {
-				yield(series.Part[[]series.Window]{}, interruption)
-			}
-		}
+		return started
 	}
 }
 
@@ -87,7 +63,7 @@ func (r Reader) ScanSummaries(ctx context.Context, scan WindowScanner, stored []
 		return scanGroup(ctx, 0)
 	}
 	return func(yield func(series.Part[[]FilteredWindow], error) bool) {
-		for part, err := range PrefetchScans(ctx, len(starts)-1, scanGroup) {
+		for part, err := range prefetchScans(ctx, r.Source.GetScheduler(), len(starts)-1, selectScanCount(ctx), scanGroup) {
 			if !yield(part.Data, err) {
 				return
 			}

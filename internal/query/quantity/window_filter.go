@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
@@ -37,6 +35,17 @@ func KeepWindows(windows []series.Window) []FilteredWindow {
 	return results
 }
 
+// ListRemainingWindows returns those of filtered that still have a sample.
+func ListRemainingWindows(filtered []FilteredWindow) []series.Window {
+	windows := slices.Grow([]series.Window(nil), len(filtered))
+	for _, window := range filtered {
+		if countPoints(window.Window) > 0 {
+			windows = append(windows, window.Window)
+		}
+	}
+	return windows
+}
+
 func countPoints(window series.Window) uint64 { return window.Count + window.NonFinite }
 
 func newEmptyWindow(start int64) series.Window {
@@ -48,7 +57,7 @@ func newEmptyWindow(start int64) series.Window {
 func (r Reader) FilterWindows(ctx context.Context, stored *Quantity, grid WindowGrid, mean Mean, windows []series.Window) ([]FilteredWindow, error) {
 	filter := windowFilter{reader: r, stored: stored}
 	if mean != MeanArithmetic {
-		filter.fullTurn = stored.getFullTurn()
+		filter.fullTurn = stored.GetFullTurn()
 	}
 	filtered, err := filter.filterWindows(ctx, grid, windows, selectScanCount(ctx))
 	if err != nil {
@@ -82,9 +91,7 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		return nil, err
 	}
 	results := slices.Clone(windows)
-	group, groupContext := errgroup.WithContext(budget.WithShortage(ctx))
-	group.SetLimit(scanCount)
-	var scanned []*series.Window
+	var scanned, divided []*series.Window
 	for index := range results {
 		window := &results[index]
 		statusStart := statusGrid.findWindow(window.Start).Start
@@ -99,13 +106,16 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		case countPoints(*window) <= maxScannedPoints:
 			scanned = append(scanned, window)
 		default:
-			group.Go(func() error { return f.divideWindow(groupContext, grid, window, max(scanCount/len(windows), 1)) })
+			divided = append(divided, window)
 		}
 	}
-	for chunk := range slices.Chunk(scanned, max(len(scanned)/scanCount+1, NominalWindowCount)) {
-		group.Go(func() error { return f.scanWindows(groupContext, grid, chunk) })
-	}
-	return results, group.Wait()
+	chunks := slices.Collect(slices.Chunk(scanned, max(len(scanned)/scanCount+1, NominalWindowCount)))
+	return results, f.reader.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(divided)+len(chunks), scanCount, func(ctx context.Context, index int) error {
+		if index < len(divided) {
+			return f.divideWindow(ctx, grid, divided[index], max(scanCount/len(windows), 1))
+		}
+		return f.scanWindows(ctx, grid, chunks[index-len(divided)])
+	})
 }
 
 // mayExclude reports whether some of the status words that window summarizes can be excluded.

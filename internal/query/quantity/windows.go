@@ -36,9 +36,16 @@ func (g WindowGrid) findWindow(pointTime int64) series.Interval {
 func (r Reader) ScanWindows(ctx context.Context, q *Quantity, grid WindowGrid, mean Mean) iter.Seq2[[]series.Window, error] {
 	state := &windowAggregator{grid: grid, angleRange: q.result.angleRange, isAlwaysCircular: mean == MeanCircular}
 	if mean != MeanArithmetic {
-		state.fullTurn = q.getFullTurn()
+		state.fullTurn = q.GetFullTurn()
 	}
 	return aggregatePoints(ctx, r.ScanPoints(ctx, q, grid.Interval), state)
+}
+
+// PrefetchWindows is ScanWindows for each of quantities in turn, with several in progress.
+func (r Reader) PrefetchWindows(ctx context.Context, quantities []*Quantity, grid WindowGrid, mean Mean) iter.Seq2[series.Part[[]series.Window], error] {
+	return prefetchScans(ctx, r.Source.GetScheduler(), len(quantities), selectScanCount(ctx), func(ctx context.Context, index int) iter.Seq2[[]series.Window, error] {
+		return r.ScanWindows(ctx, quantities[index], grid, mean)
+	})
 }
 
 // CheckCircularMean returns an error unless q is a wrapped angle with a stated unit.

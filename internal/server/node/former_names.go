@@ -167,6 +167,3 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 	}
 	return response, nil
 }
-
-// GetFormerNames returns the record in the node's view of the config store.
-func (n *Node) GetFormerNames() formernames.Record { return n.configStore.Snapshot().GetFormerNames() }

@@ -17,7 +17,10 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
@@ -50,7 +53,7 @@ func newFixture(t testing.TB) *fixture {
 	for index := range f.addresses {
 		node, mux := &fixtureNode{fixture: f, index: uint64(index)}, http.NewServeMux()
 		mux.Handle(pbconnect.NewRoutingServiceHandler(node, transport.HandlerOptions()))
-		path, handler := pbconnect.NewQueryServiceHandler(query.NewService(node, nil, f.store, f.openSearcher), transport.HandlerOptions())
+		path, handler := pbconnect.NewQueryServiceHandler(query.NewService(node, nil, f.store, singleOwner{}), transport.HandlerOptions())
 		mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) {
 			f.mutex.Lock()
 			intercept := f.intercept
@@ -73,8 +76,24 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (f *fixture) openSearcher(context.Context, series.SnapshotID) (query.Searcher, error) {
-	return f.client, nil
+// singleOwner is a cluster whose one range belongs to the node that asks.
+type singleOwner struct{ local source.Owner }
+
+func (singleOwner) GetScheduler() task.Scheduler       { return task.System }
+func (singleOwner) GetFormerNames() formernames.Record { return formernames.None }
+func (singleOwner) RangeCount() int                    { return 1 }
+
+func (singleOwner) NewRouter(local source.Owner) source.Router { return singleOwner{local} }
+
+func (singleOwner) FindSnapshot(id series.SnapshotID) series.Snapshot { return series.Snapshot{ID: id} }
+
+func (o singleOwner) CallOwners(ctx context.Context, call source.Call) error {
+	if len(call.Ranges) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return call.Send(ctx, o.local, call.ListIndexes())
 }
 
 func (f *fixture) setIntercept(intercept func(http.ResponseWriter, *http.Request, http.Handler)) {

@@ -54,7 +54,7 @@ func TestListingEndsWithItsContext(t *testing.T) {
 
 func TestRepeatedRangeIsRefused(t *testing.T) {
 	f, ranges := newFixture(t), []uint32{0, 0}
-	service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, f.openSearcher)
+	service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, singleOwner{})
 	_, streamsError := service.ListStreams(t.Context(), &pb.ListStreamsRequest{Ranges: ranges})
 	_, deletionsError := service.ListDeletions(t.Context(), &pb.ListDeletionsRequest{Ranges: ranges})
 	_, measurementError := service.MeasureSnapshot(t.Context(), &pb.MeasureSnapshotRequest{Ranges: ranges})

@@ -41,13 +41,13 @@ func (r fixedRoots) SnapshotRanges(_ context.Context, indexes []uint32) ([]tree.
 	return states, func() {}, nil
 }
 
-// readSource calls read with the snapshot id, or with the live ranges if that is zero.
-func readSource[Request, Response any](ctx context.Context, s *service, id series.SnapshotID, request *Request,
+// readSource calls read with the snapshot id, or with live if that is zero.
+func readSource[Request, Response any](ctx context.Context, s *service, live Source, id series.SnapshotID, request *Request,
 	read func(context.Context, Source, *Request) (*Response, error),
 ) (*Response, error) {
 	if id == 0 {
 		return repeatAfterReplay(ctx, request, func(ctx context.Context, request *Request) (*Response, error) {
-			return read(ctx, s.source, request)
+			return read(ctx, live, request)
 		})
 	}
 	roots, err := s.snapshots.LoadRoots(ctx, id)
@@ -70,7 +70,7 @@ func (s *service) MeasureSnapshot(ctx context.Context, request *pb.MeasureSnapsh
 		return nil, err
 	}
 	defer s.measurements.Release(1)
-	return readSource(ctx, s, series.SnapshotID(request.Snapshot), request, s.measureRanges)
+	return readSource(ctx, s, s.source, series.SnapshotID(request.Snapshot), request, s.measureRanges)
 }
 
 func (s *service) measureRanges(ctx context.Context, source Source, request *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error) {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// defaultResponseBytes is below the 4 MiB that a gRPC client accepts by default.
-	defaultResponseBytes = 3 << 20
 	// A page ends at most pageDuration after its first element.
 	pageDuration = 2 * time.Second
 	// minBlockPoints is the number of merged points at which they are compressed.
@@ -48,10 +45,9 @@ type pageBuilder struct {
 }
 
 func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, responseBytes int) *pageBuilder {
-	defaultBytes, maxBytes := defaultResponseBytes/len(request.Targets), responseBytes/len(request.Targets)
 	return &pageBuilder{
 		reader: reader, interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
-		remainingBytes: min(cmp.Or(int(request.PageBytes), defaultBytes), maxBytes),
+		remainingBytes: request.LimitPageBytes(responseBytes),
 	}
 }
 
@@ -79,6 +75,9 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 		err = b.addDescription(ctx, kind.Describe.GetSubject(), streamExists)
 	default:
 		err = series.Errorf(series.CodeInvalid, "the query has no known kind")
+	}
+	if request.GetDescribe() == nil {
+		b.page.StatusUse = pb.Page_STATUS_USE_IGNORED
 	}
 	if request.GetNearest() == nil { // That search passes points that it does not return.
 		b.page.HasConflicts = b.page.HasConflicts || hasConflicts()
@@ -171,7 +170,7 @@ func (b *pageBuilder) addWindows(ctx context.Context, request *pb.QueryRequest_W
 		return err
 	}
 	if !request.GetUsesArithmeticMeans() {
-		maxPointCount := min(maxCircularPointsPerTarget, maxCircularPointsPerCall/targetCount) + len(windows)*circularPointsPerWindow
+		maxPointCount := min(maxCircularPointsPerTarget, maxCircularPointsPerCall/min(targetCount, pb.MaxQueryTargets)) + len(windows)*circularPointsPerWindow
 		if err := b.reader.ApplyCircularMeans(ctx, windows, b.interval, request.GetWidth(), uint64(maxPointCount)); err != nil {
 			return err
 		}

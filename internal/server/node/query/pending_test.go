@@ -29,7 +29,7 @@ func (m replayedMutations) ReadIdentities(context.Context) (map[series.StreamID]
 func TestCallTakesANewSnapshotAfterAReplay(t *testing.T) {
 	f := newFixture(t)
 	id := f.write(series.Named("a"), series.Points{Times: []int64{1}, Values: []float64{2}})
-	service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, f.openSearcher)
+	service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, singleOwner{})
 
 	f.state.Pending = replayedMutations{f}
 	// The repetition needs all of the memory for gaps that the first attempt had.

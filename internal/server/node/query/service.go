@@ -6,7 +6,6 @@ package query
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/semaphore"
@@ -14,6 +13,8 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -27,6 +28,8 @@ const (
 	// bounds the memory of scans without making a short query wait for them.
 	maxLargeResponses  = 16
 	smallResponseBytes = 128 << 10
+	// minLargePageBytes holds ten seconds of a stream.
+	minLargePageBytes = 8 << 10
 	// Reports of gaps and lists of streams have no pages, so their calls wait for memory.
 	maxConcurrentGaps  = pb.MaxReportedGaps
 	maxConcurrentLists = 8
@@ -54,21 +57,56 @@ type service struct {
 	lists          *semaphore.Weighted
 	measurements   *semaphore.Weighted
 	sections       sectionLimiter
-	searches       searchRunner
+
+	cluster                        Cluster
+	hints                          query.Hints
+	pendingAnalyses, largeAnalyses *semaphore.Weighted
+	analysisJoins                  task.Semaphore
 }
 
 // NewService returns the query service of a node.
-func NewService(source Source, snapshots NamedSnapshots, store *tree.Store, openSearcher SearcherOpener) pbconnect.QueryServiceHandler {
+func NewService(source Source, snapshots NamedSnapshots, store *tree.Store, cluster Cluster) pbconnect.QueryServiceHandler {
 	return &service{
-		source: source, snapshots: snapshots, store: store, sections: newSectionLimiter(), searches: newSearchRunner(openSearcher),
+		source: source, snapshots: snapshots, store: store, sections: newSectionLimiter(),
+		cluster: cluster, analysisJoins: cluster.GetScheduler().NewSemaphore(maxAnalysisJoins),
+		pendingAnalyses: semaphore.NewWeighted(maxPendingAnalyses), largeAnalyses: semaphore.NewWeighted(maxLargeResponses),
 		pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses),
 		gaps: semaphore.NewWeighted(maxConcurrentGaps), lists: semaphore.NewWeighted(maxConcurrentLists),
 		measurements: semaphore.NewWeighted(maxConcurrentMeasurements),
 	}
 }
 
-func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
-	return readSource(objectstore.WithHighPriority(ctx), s, series.SnapshotID(request.Snapshot), request, s.buildPages)
+func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (response *pb.QueryResponse, err error) {
+	if query.NeedsStatusWords(request) {
+		response, err = s.analyze(ctx, request)
+	} else {
+		response, err = s.readPages(ctx, s.source, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response.NameFeatures = uint32(s.cluster.GetFormerNames().GetFeatures())
+	return response, nil
+}
+
+// readPages answers a query of stored points from a snapshot, or else from live.
+func (s *service) readPages(ctx context.Context, live Source, request *pb.QueryRequest) (*pb.QueryResponse, error) {
+	return readSource(objectstore.WithHighPriority(ctx), s, live, series.SnapshotID(request.Snapshot), request, s.buildPages)
+}
+
+// reserveResponse returns the size that response may reach. The caller defers release. A call with
+// many targets waits for one of largeResponses, because each of its pages has at least one element.
+func reserveResponse(ctx context.Context, largeResponses *semaphore.Weighted, targetCount int, response *pb.QueryResponse,
+) (responseBytes int, release func(), _ error) {
+	if !largeResponses.TryAcquire(1) {
+		if targetCount <= pb.MaxQueryTargets {
+			return smallResponseBytes, func() {}, nil
+		}
+		if err := largeResponses.Acquire(ctx, 1); err != nil {
+			return 0, nil, err
+		}
+	}
+	return max(pb.MaxResponseBytes, targetCount*minLargePageBytes), func() { releaseAfterSend(ctx, response, largeResponses, 1) }, nil
 }
 
 func (s *service) buildPages(ctx context.Context, source Source, request *pb.QueryRequest) (*pb.QueryResponse, error) {
@@ -88,24 +126,17 @@ func (s *service) buildPages(ctx context.Context, source Source, request *pb.Que
 		}
 		defer releaseAfterSend(ctx, response, s.gaps, gapCount)
 	}
+	responseBytes, releaseMemory, err := reserveResponse(ctx, s.largeResponses, len(ids), response)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseMemory()
 	states, release, err := source.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	release = sync.OnceFunc(release)
 	defer release()
-	responseBytes := smallResponseBytes
-	if s.largeResponses.TryAcquire(1) {
-		responseBytes = pb.MaxResponseBytes
-		defer releaseAfterSend(ctx, response, s.largeResponses, 1)
-	}
-	if excursions := request.GetExcursions(); excursions != nil && !excursions.UsesStoredValues {
-		release() // The snapshot has confirmed the ownership. The queries of the search take their own.
-		err = s.searches.fillPages(ctx, request, ids, response, responseBytes)
-	} else {
-		err = s.fillPages(ctx, request, ids, states, response, responseBytes)
-	}
-	if err != nil {
+	if err := s.fillPages(ctx, request, ids, states, response, responseBytes); err != nil {
 		response.Pages = nil // The deferred calls then release their resources at once.
 		return nil, err
 	}
@@ -171,14 +202,14 @@ func validateRanges(ranges []uint32) error {
 }
 
 func validateTargetCount(count int) error {
-	if count == 0 || count > pb.MaxQueryTargets {
-		return series.Errorf(series.CodeInvalid, "request has %d targets, expected 1 to %d", count, pb.MaxQueryTargets)
+	if count == 0 || count > pb.MaxBatchTargets {
+		return series.Errorf(series.CodeInvalid, "request has %d targets, expected 1 to %d", count, pb.MaxBatchTargets)
 	}
 	return nil
 }
 
 func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
-	return readSource(objectstore.WithHighPriority(ctx), s, series.SnapshotID(request.Snapshot), request, s.buildStreamList)
+	return readSource(objectstore.WithHighPriority(ctx), s, s.source, series.SnapshotID(request.Snapshot), request, s.buildStreamList)
 }
 
 // newIDFilter returns the conditions OnlyOwnIds and LiteralIds of request.

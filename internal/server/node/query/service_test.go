@@ -283,7 +283,7 @@ func TestResponsesAreSmallWhileManyLargeOnesAreUnsent(t *testing.T) {
 	request := &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{}},
 		Targets: []*pb.QueryRequest_Target{{Stream: id[:], Interval: pb.NewInterval(series.AllTime)}}}
 	synctest.Test(t, func(t *testing.T) {
-		service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, f.openSearcher)
+		service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, singleOwner{})
 		countCompleteResponses := func(ctx context.Context) (completeCount int) {
 			for range 20 {
 				response, err := service.Query(ctx, request)

@@ -30,7 +30,7 @@ func (s *blockingSource) SnapshotStreams(ctx context.Context, _ []series.StreamI
 func TestWaitingListHoldsNoSnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := new(blockingSource)
-		service := query.NewService(source, nil, nil, nil)
+		service := query.NewService(source, nil, nil, singleOwner{})
 		for range 100 {
 			go func() { _, _ = service.ListStreams(t.Context(), &pb.ListStreamsRequest{Ranges: []uint32{0}}) }()
 		}

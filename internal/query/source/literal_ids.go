@@ -1,4 +1,4 @@
-package client
+package source
 
 import (
 	"context"
@@ -12,12 +12,12 @@ const literalIDVersion = 5
 // CheckLiteralIDs is for IDs that were derived as in release 0.4.0. It fails with series.CodeInvalid if one of them has no stream,
 // but is the series.LiteralID of an existing name of the form KEY::REST or NAME@UUID. A query of that ID would find no points.
 // It searches all ranges if a stream is unknown.
-func (c *Client) CheckLiteralIDs(ctx context.Context, ids []series.StreamID) error {
-	if !c.SupportsPlacementKeys() {
+func (r Reader) CheckLiteralIDs(ctx context.Context, ids []series.StreamID) error {
+	if !r.SupportsPlacementKeys() {
 		return nil
 	}
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool { return id.Version() != literalIDVersion })
-	stored, err := c.describeStored(ctx, ids)
+	stored, err := r.DescribeStored(ctx, ids)
 	var unknownIDs [][]byte
 	for index, stream := range stored {
 		if stream == nil {
@@ -27,7 +27,7 @@ func (c *Client) CheckLiteralIDs(ctx context.Context, ids []series.StreamID) err
 	if len(unknownIDs) == 0 {
 		return err
 	}
-	streams, _, err := c.listStreams(ctx, "", series.StreamFilter{}, 1, listOptions{literalIDs: unknownIDs})
+	streams, _, err := r.ListStreams(ctx, series.StreamFilter{}, 1, ListOptions{literalIDs: unknownIDs})
 	if len(streams) == 0 {
 		return err
 	}

@@ -1,4 +1,4 @@
-package client
+package source
 
 import (
 	"context"
@@ -28,12 +28,9 @@ const (
 // fits in two rows is in that of its nearer neighbor. The order of ids affects
 // only that of the columns. The rows are valid until the next iteration. If the
 // result is incomplete, the last element is an error.
-func (c *Client) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
-	if c.omitsFlaggedPoints && tolerance >= 0 {
-		return c.joinFilteredPoints(ctx, ids, interval, tolerance)
-	}
+func (r Reader) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
-		j, err := c.newJoiner(ids, interval, tolerance)
+		j, err := r.newJoiner(ids, interval, tolerance)
 		for err == nil {
 			err = admission.Run(ctx, 1, func(ctx context.Context, _ int) error { return j.readRows(ctx) })
 			if err == nil && (len(j.rows.Times) == 0 || !yield(j.rows, nil)) {
@@ -55,7 +52,7 @@ type joinInput struct {
 func (i *joinInput) getUnreadTimes() []int64 { return i.points.Times[i.next:] }
 
 type joiner struct {
-	client *Client
+	reader Reader
 	inputs []joinInput
 	rule   joinrule.Rule
 	// lookahead is the number of points of each stream that must be known beyond a row.
@@ -63,14 +60,14 @@ type joiner struct {
 	rows      series.Rows
 }
 
-func (c *Client) newJoiner(ids []series.StreamID, interval series.Interval, tolerance time.Duration) (*joiner, error) {
+func (r Reader) newJoiner(ids []series.StreamID, interval series.Interval, tolerance time.Duration) (*joiner, error) {
 	if len(ids) > MaxJoinStreams {
 		return nil, series.Errorf(series.CodeTooLarge, "join has %d streams, limit is %d", len(ids), MaxJoinStreams)
 	}
 	if tolerance < 0 {
 		return nil, series.Errorf(series.CodeInvalid, "tolerance=%v is negative", tolerance)
 	}
-	j := &joiner{client: c, rows: series.Rows{Columns: make([]series.Cells, len(ids))}}
+	j := &joiner{reader: r, rows: series.Rows{Columns: make([]series.Cells, len(ids))}}
 	j.rule = joinrule.Rule{Tolerance: uint64(tolerance), Heads: make([]joinrule.Head, len(ids))}
 	if tolerance > 0 {
 		j.lookahead = 1
@@ -112,13 +109,13 @@ func (j *joiner) readRows(ctx context.Context) error {
 
 // decodeChunk replaces the points by those of the next chunk. It keeps the
 // unread point, of which there is at most one.
-func (i *joinInput) decodeChunk() (err error) {
+func (i *joinInput) decodeChunk(ctx context.Context) (err error) {
 	var unread series.Point
 	hasUnread := i.next < len(i.points.Times)
 	if hasUnread {
 		unread = series.Point{Time: i.points.Times[i.next], Value: i.points.Values[i.next]}
 	}
-	i.points, err = decodeChunks(i.chunks[:1], i.points)
+	i.points, err = decodeChunks(ctx, i.chunks[:1], i.points)
 	i.chunks, i.next = i.chunks[1:], 0
 	if hasUnread {
 		i.points.Times = slices.Insert(i.points.Times, 0, unread.Time)
@@ -132,7 +129,7 @@ func (j *joiner) refill(ctx context.Context, input *joinInput) (err error) {
 	for len(input.getUnreadTimes()) <= j.lookahead && err == nil {
 		switch {
 		case len(input.chunks) > 0:
-			err = input.decodeChunk()
+			err = input.decodeChunk(ctx)
 		case len(input.pages) > 0:
 			input.chunks = input.popPage().Chunks
 		case input.remainder != nil:
@@ -157,5 +154,5 @@ func (j *joiner) fetchRound(ctx context.Context) error {
 	}
 	admission.Release(ctx)
 	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/len(j.inputs), minJoinPageBytes)
-	return j.client.fetchPages(ctx, rawQuery, selected, pageBytes)
+	return j.reader.fetchPages(ctx, rawQuery, selected, pageBytes)
 }

@@ -1,10 +1,11 @@
-package export
+package query
 
 import (
 	"context"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -17,13 +18,11 @@ const (
 	windowBytes         = 56
 	// A join keeps a decoded leaf and two pages of each stream.
 	joinedStreamBytes = 48 << 10
-	parquetGroupBytes = 32 << 20
 	// A scan needs minScanBytes with the batches of budget.WithShortage. With full batches, it
-	// needs fullScanBytes, and readAheadBytes for each stream up to maxReadAheadStreams.
-	minScanBytes        = 4 << 20
-	fullScanBytes       = 40 << 20
-	readAheadBytes      = 64 << 10
-	maxReadAheadStreams = 1024
+	// needs FullScanBytes, and readAheadBytes for each stream up to source.MaxReadAheadBytes.
+	minScanBytes   = 4 << 20
+	FullScanBytes  = 40 << 20
+	readAheadBytes = 64 << 10
 	// fullBatchRows is the number of CSV lines in memory, each of which can start with a name.
 	fullBatchRows = 256 << 10
 	// smallSelectionCount is the number of streams that a query lists before it knows how many match.
@@ -38,16 +37,17 @@ type Memory struct {
 	Optional *budget.Lease
 }
 
-func (r *Request) reserveMemory(ctx context.Context, sizeBytes int) error {
-	if r.Memory == nil {
+// ReserveMemory waits until the query may use sizeBytes more.
+func (e *Executor) ReserveMemory(ctx context.Context, sizeBytes int) error {
+	if e.Memory == nil {
 		return nil
 	}
-	return r.Memory.Required.Grow(ctx, int64(sizeBytes))
+	return e.Memory.Required.Grow(ctx, int64(sizeBytes))
 }
 
-// reserveScan returns the context in which to read and encode the points of streams.
-func (r *Request) reserveScan(ctx context.Context, streams []series.Stream) (context.Context, error) {
-	if r.Memory == nil {
+// ReserveScan returns the context in which to read and encode the points of streams.
+func (e *Executor) ReserveScan(ctx context.Context, streams []series.Stream) (context.Context, error) {
+	if e.Memory == nil {
 		return ctx, nil
 	}
 	nameBytes := 0
@@ -56,28 +56,36 @@ func (r *Request) reserveScan(ctx context.Context, streams []series.Stream) (con
 	}
 	shortageContext := budget.WithShortage(ctx)
 	requiredBytes := minScanBytes + nameBytes*budget.ScaleBatch(shortageContext, fullBatchRows)
-	if r.Format.Name == "parquet" {
-		requiredBytes += parquetGroupBytes
-	}
-	if err := r.reserveMemory(ctx, requiredBytes); err != nil {
+	if err := e.ReserveMemory(ctx, requiredBytes); err != nil {
 		return ctx, err
 	}
-	optionalBytes := fullScanBytes + min(len(streams), maxReadAheadStreams)*readAheadBytes + nameBytes*fullBatchRows
-	hasFullBatches := r.Memory.Optional.TryGrow(int64(optionalBytes))
+	optionalBytes := FullScanBytes + min(len(streams)*readAheadBytes, source.MaxReadAheadBytes) + nameBytes*fullBatchRows
+	hasFullBatches := e.Memory.Optional.TryGrow(int64(optionalBytes))
 	if !hasFullBatches {
 		return shortageContext, nil
 	}
 	return ctx, nil
 }
 
-// findMatches is Client.FindStreams with reserved memory. During a shortage, it counts the matches first.
-func (r *Request) findMatches(ctx context.Context, filter series.StreamFilter, limit int,
-) (streams []series.Stream, matchCount int, err error) {
-	search := r.Parameters.Get("search")
-	if r.Memory == nil {
-		return r.Client.SearchStreams(ctx, search, filter, limit)
+// markMemory returns the function that releases what the query has reserved since.
+func (e *Executor) markMemory() (restore func()) {
+	if e.Memory == nil {
+		return func() {}
 	}
-	lease := r.Memory.Required
+	requiredBytes, optionalBytes := e.Memory.Required.SizeBytes(), e.Memory.Optional.SizeBytes()
+	return func() {
+		e.Memory.Required.ShrinkTo(requiredBytes)
+		e.Memory.Optional.ShrinkTo(optionalBytes)
+	}
+}
+
+// FindMatches returns the first limit matches of selection.Filter, and the number of all. During a shortage of memory, it counts them first.
+func (e *Executor) FindMatches(ctx context.Context, selection Selection, limit int) (streams []series.Stream, matchCount int, err error) {
+	filter, options := *selection.Filter, source.ListOptions{Search: selection.Search, Ranges: selection.Ranges}
+	if e.Memory == nil {
+		return e.Reader.ListStreams(ctx, filter, limit, options)
+	}
+	lease := e.Memory.Required
 	usedBytes := lease.SizeBytes()
 	reservedCount := limit
 	if isAvailable := lease.TryGrow(int64(limit) * typicalStreamBytes); !isAvailable {
@@ -87,7 +95,7 @@ func (r *Request) findMatches(ctx context.Context, filter series.StreamFilter, l
 		if err := lease.Grow(ctx, usedBytes+int64(reservedCount)*typicalStreamBytes-lease.SizeBytes()); err != nil {
 			return nil, 0, err
 		}
-		streams, matchCount, err = r.Client.SearchStreams(ctx, search, filter, reservedCount)
+		streams, matchCount, err = e.Reader.ListStreams(ctx, filter, reservedCount, options)
 		if err != nil {
 			return nil, 0, err
 		}

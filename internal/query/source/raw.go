@@ -1,4 +1,4 @@
-package client
+package source
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/series"
 )
@@ -20,31 +21,18 @@ const (
 
 var rawQuery = &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{AcceptsBlocks: true}}}
 
-// Raw returns the points of a stream in interval, in time order. An unknown
-// stream has none. For more points than fit in memory, use ScanRaw.
-func (c *Client) Raw(ctx context.Context, id series.StreamID, interval series.Interval) (series.Points, error) {
-	results, err := c.RawMany(ctx, []series.StreamID{id}, interval)
-	if err != nil {
-		return series.Points{}, err
-	}
-	return results[0], nil
-}
-
-// RawMany is Raw for each of ids. The results share one allocation.
-func (c *Client) RawMany(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
-	if c.omitsFlaggedPoints {
-		return c.collectFilteredPoints(ctx, ids, interval)
-	}
+// RawMany returns the points of each of ids in interval. The results share one allocation.
+func (r Reader) RawMany(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
 	var chunks []*pb.Chunk
 	counts := make([]int, len(ids))
-	for part, err := range c.scanPages(ctx, rawQuery, ids, interval) {
+	for part, err := range r.ScanPages(ctx, rawQuery, ids, interval) {
 		if err != nil {
 			return nil, err
 		}
 		chunks = append(chunks, part.Data.Chunks...)
 		counts[part.StreamIndex] += countPoints(part.Data.Chunks)
 	}
-	all, err := decodeChunks(chunks, series.Points{})
+	all, err := decodeChunks(ctx, chunks, series.Points{})
 	if err != nil {
 		return nil, err
 	}
@@ -58,26 +46,60 @@ func (c *Client) RawMany(ctx context.Context, ids []series.StreamID, interval se
 // ScanRaw yields the points of the first stream in time order, then those of
 // the second, and so on, in bounded memory. The points of a part are valid until
 // the next iteration. If the result is incomplete, the last element is an error.
-func (c *Client) ScanRaw(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[series.Points], error] {
-	if c.omitsFlaggedPoints {
-		return c.scanFilteredPoints(ctx, ids, interval)
-	}
-	return func(yield func(Part[series.Points], error) bool) {
+func (r Reader) ScanRaw(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[series.Part[series.Points], error] {
+	return func(yield func(series.Part[series.Points], error) bool) {
 		var points series.Points
-		for page, err := range c.scanPages(ctx, rawQuery, ids, interval) {
+		for page, err := range r.ScanPages(ctx, rawQuery, ids, interval) {
 			for chunks := page.Data.GetChunks(); len(chunks) > 0 && err == nil; {
 				var batch []*pb.Chunk
 				batch, chunks = splitChunks(chunks, budget.ScaleBatch(ctx, scanBatchPoints))
-				if points, err = decodeChunks(batch, points); err == nil && !yield(Part[series.Points]{StreamIndex: page.StreamIndex, Data: points}, nil) {
+				if points, err = decodeChunks(ctx, batch, points); err == nil && !yield(series.Part[series.Points]{StreamIndex: page.StreamIndex, Data: points}, nil) {
 					return
 				}
 			}
 			if err != nil {
-				yield(Part[series.Points]{}, err)
+				yield(series.Part[series.Points]{}, err)
 				return
 			}
 		}
 	}
+}
+
+// ScanBatches is ScanRaw, but a batch can have many short streams, which are decoded in parallel while
+// the caller uses the previous batch. A batch has one column, and is valid until the next iteration.
+func (r Reader) ScanBatches(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[series.Batch, error] {
+	return task.Prefetch(ctx, r.scheduler, func(yield func(series.Batch, error) bool) {
+		var segments []series.Segment
+		var chunks []*pb.Chunk
+		var buffers [2]series.Points
+		pointCount, maxPointCount := 0, budget.ScaleBatch(ctx, scanBatchPoints)
+		yieldBatch := func() bool {
+			points, err := decodeChunks(ctx, chunks, buffers[0])
+			batch := series.Batch{Rows: series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}, Segments: segments}
+			segments, chunks, pointCount, buffers = nil, chunks[:0], 0, [2]series.Points{buffers[1], points}
+			return yield(batch, err) && err == nil
+		}
+		for page, err := range r.ScanPages(ctx, rawQuery, ids, interval) {
+			if err != nil {
+				yield(series.Batch{}, err)
+				return
+			}
+			// A batch ends between streams where it can, so that short streams keep equal times.
+			if count := countPoints(page.Data.Chunks); pointCount > 0 && pointCount+count > maxPointCount && count < maxPointCount && !yieldBatch() {
+				return
+			}
+			for _, chunk := range page.Data.Chunks {
+				if pointCount >= maxPointCount && !yieldBatch() {
+					return
+				}
+				chunks, pointCount = append(chunks, chunk), pointCount+int(chunk.Count)
+				segments = series.ExtendSegments(segments, page.StreamIndex, pointCount)
+			}
+		}
+		if pointCount > 0 {
+			yieldBatch()
+		}
+	})
 }
 
 func countPoints(chunks []*pb.Chunk) (count int) {
@@ -102,10 +124,11 @@ func splitPoints(points series.Points, count int) (prefix, rest series.Points) {
 }
 
 // decodeChunks decodes in parallel, into the memory of reuse if that is large enough.
-func decodeChunks(chunks []*pb.Chunk, reuse series.Points) (series.Points, error) {
+func decodeChunks(ctx context.Context, chunks []*pb.Chunk, reuse series.Points) (series.Points, error) {
 	count := countPoints(chunks)
 	if count > cap(reuse.Times) {
-		reuse = series.Points{Times: make([]int64, count), Values: make([]float64, count)}
+		capacity := max(count, min(2*cap(reuse.Times), 2*scanBatchPoints))
+		reuse = series.Points{Times: make([]int64, capacity), Values: make([]float64, capacity)}
 	}
 	points := reuse.Slice(0, count)
 	if count <= decodeTaskPoints {
@@ -120,9 +143,13 @@ func decodeChunks(chunks []*pb.Chunk, reuse series.Points) (series.Points, error
 		destination, rest = splitPoints(rest, countPoints(batch))
 		batches, destinations = append(batches, batch), append(destinations, destination)
 	}
-	return points, admission.RunBulk(context.Background(), len(batches), func(_ context.Context, index int) error {
+	err := admission.RunBulk(ctx, len(batches), func(_ context.Context, index int) error {
 		return decodeChunksInto(batches[index], destinations[index])
 	})
+	if err != nil {
+		return points, series.AsError(err)
+	}
+	return points, nil
 }
 
 func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {

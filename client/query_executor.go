@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/phasordb/phasordb/internal/query"
+	"github.com/phasordb/phasordb/series"
+)
+
+// NewExecutor is for the HTTP API and the commands of this module, whose queries have options that the methods of Client lack.
+// Its result is not part of the stable interface.
+func (c *Client) NewExecutor() *query.Executor {
+	return &query.Executor{Reader: c.reader, Hints: c.hints}
+}
+
+// newPlan returns a plan that fails if it is uncertain which samples are flagged, because most methods cannot return a warning.
+func (c *Client) newPlan(ids []series.StreamID, interval series.Interval) *query.Plan {
+	return &query.Plan{
+		Selection: query.SelectIDs(ids), Bounds: query.Bounds{Interval: interval},
+		Status: query.StatusRule{IsStrict: true, IsExplicit: c.keepsFlaggedSamples, OmitsPoints: c.omitsFlaggedPoints},
+	}
+}
+
+// scanResult runs a query when its result is iterated.
+func scanResult[T any](ctx context.Context, run func(context.Context) (query.Result[T], error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		result, err := run(ctx)
+		if err != nil {
+			yield(*new(T), series.AsError(err))
+			return
+		}
+		for part, err := range result.Parts {
+			if err != nil {
+				yield(*new(T), series.AsError(err))
+				return
+			}
+			if !yield(part, nil) {
+				return
+			}
+		}
+	}
+}
+
+// scanWithWarnings is scanResult, and adds each warning to the next part, or to an empty last one.
+func scanWithWarnings[T any](ctx context.Context, c *Client, run func(context.Context, *query.Executor) (query.Result[Part[T]], error),
+) iter.Seq2[Part[T], error] {
+	return func(yield func(Part[T], error) bool) {
+		executor, lastIndex := c.NewExecutor(), 0
+		takeWarnings := executor.CollectWarnings()
+		for part, err := range scanResult(ctx, func(ctx context.Context) (query.Result[Part[T]], error) { return run(ctx, executor) }) {
+			if part.Warnings, lastIndex = takeWarnings(), part.StreamIndex; !yield(part, err) || err != nil {
+				return
+			}
+		}
+		if warnings := takeWarnings(); warnings != nil {
+			yield(Part[T]{StreamIndex: lastIndex, Warnings: warnings}, nil)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package query
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/series"
+)
+
+const maxHintCount = 4096
+
+// Hints remembers which streams the lookup of a status stream has needed, so that the next query of the same stream asks
+// for all of them in one round. No answer depends on it. The zero value is empty, and it is safe for concurrent use.
+type Hints struct {
+	mutex      sync.Mutex
+	relatedIDs map[series.StreamID][]series.StreamID
+}
+
+// ListRelatedIDs returns ids, and the streams that the lookup of their status streams will probably need.
+func (h *Hints) ListRelatedIDs(ids []series.StreamID) []series.StreamID {
+	if h == nil || len(ids) >= quantity.MinListedCount {
+		return ids
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	related := slices.Clone(ids)
+	for _, id := range ids {
+		related = append(related, h.relatedIDs[id]...)
+	}
+	return related
+}
+
+// recordStreams takes streams with their metadata.
+func (h *Hints) recordStreams(catalog quantity.Catalog, streams []series.Stream) {
+	if h == nil || len(streams) >= quantity.MinListedCount {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, stream := range streams {
+		if _, isRecorded := h.relatedIDs[stream.ID]; isRecorded || stream.Name == stream.ID.String() {
+			continue
+		}
+		if h.relatedIDs == nil || len(h.relatedIDs) == maxHintCount {
+			h.relatedIDs = map[series.StreamID][]series.StreamID{}
+		}
+		h.relatedIDs[stream.ID] = quantity.ListCandidateIDs(catalog, stream)
+	}
+}

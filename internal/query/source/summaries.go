@@ -1,0 +1,134 @@
+package source
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Windows is WindowsMany for one stream.
+func (r Reader) Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error) {
+	results, err := r.WindowsMany(ctx, []series.StreamID{id}, interval, width)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// WindowsMany collects the result of ScanWindows.
+func (r Reader) WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error) {
+	return CollectParts(r.ScanWindows(ctx, ids, interval, width), len(ids))
+}
+
+// NewWindowQuery returns the query of ScanWindows.
+func (r Reader) NewWindowQuery(width time.Duration) *pb.QueryRequest {
+	return &pb.QueryRequest{Kind: &pb.QueryRequest_Windows_{Windows: &pb.QueryRequest_Windows{Width: int64(width), UsesArithmeticMeans: r.UsesArithmeticMeans}}}
+}
+
+// ScanWindows yields the statistics of all stored points in each window that has any, as ScanPages does. A part may be empty.
+func (r Reader) ScanWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[series.Part[[]series.Window], error] {
+	return ConvertPages(r.ScanPages(ctx, r.NewWindowQuery(width), ids, interval), func(page *pb.Page) ([]series.Window, error) {
+		if !r.UsesArithmeticMeans && !page.Windows.GetSupportsCircularMeans() {
+			return nil, ErrOutdatedServers
+		}
+		return page.Windows.ToSeries()
+	})
+}
+
+// ScanExcursions yields the excursions of the stored values, whatever threshold.UsesStoredValues is, as ScanPages does.
+func (r Reader) ScanExcursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
+) iter.Seq2[series.Part[[]series.Excursion], error] {
+	threshold.UsesStoredValues = true
+	return ConvertPages(r.ScanPages(ctx, NewExcursionQuery(threshold), ids, interval), func(page *pb.Page) ([]series.Excursion, error) {
+		return pb.ToExcursions(page.Excursions), nil
+	})
+}
+
+// NewExcursionQuery returns the query for threshold.
+func NewExcursionQuery(threshold series.Threshold) *pb.QueryRequest {
+	return &pb.QueryRequest{Kind: &pb.QueryRequest_Excursions_{Excursions: &pb.QueryRequest_Excursions{
+		Threshold: threshold.Value, Below: threshold.Below, MaxGap: int64(threshold.MaxGap), UsesStoredValues: threshold.UsesStoredValues,
+	}}}
+}
+
+// NewCompletenessQuery returns the query that compares streamCount streams with a rate, and lists up to maxGaps gaps of each.
+func NewCompletenessQuery(streamCount int, rate float64, maxGaps int) (*pb.QueryRequest, error) {
+	if maxGaps < 0 || maxGaps > pb.MaxReportedGaps/max(streamCount, 1) {
+		return nil, series.Errorf(series.CodeTooLarge, "%d gaps for each of %d streams: expected 0 to %d in total", maxGaps, streamCount, pb.MaxReportedGaps)
+	}
+	return &pb.QueryRequest{Kind: &pb.QueryRequest_Completeness_{Completeness: &pb.QueryRequest_Completeness{Rate: rate, MaxGaps: uint32(maxGaps)}}}, nil
+}
+
+// NewNearestQuery returns the query of Nearest.
+func NewNearestQuery(timestamp int64, direction series.Direction) *pb.QueryRequest {
+	nearest := &pb.QueryRequest_Nearest{Time: timestamp, Direction: pb.QueryRequest_Nearest_Direction(direction)}
+	return &pb.QueryRequest{Kind: &pb.QueryRequest_Nearest_{Nearest: nearest}}
+}
+
+// Nearest returns, for each of ids, the point next to timestamp in direction,
+// or nil if there is none.
+func (r Reader) Nearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
+	pages, err := r.FetchFirstPages(ctx, NewNearestQuery(timestamp, direction), ids, series.AllTime, 0)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeSinglePoints(pages)
+}
+
+// DecodeSinglePoints returns the point of each of pages, which answer NewNearestQuery, or nil.
+func DecodeSinglePoints(pages []*pb.Page) ([]*series.Point, error) {
+	results, points := make([]*series.Point, len(pages)), make([]series.Point, len(pages))
+	decoded := series.Points{Times: make([]int64, 1), Values: make([]float64, 1)}
+	for index, page := range pages {
+		if count := countPoints(page.Chunks); count > 1 {
+			return nil, series.Errorf(series.CodeDataLoss, "the page of a single point has %d points", count)
+		} else if count == 0 {
+			continue
+		}
+		if err := decodeChunksInto(page.Chunks, decoded); err != nil {
+			return nil, err
+		}
+		points[index], results[index] = series.Point{Time: decoded.Times[0], Value: decoded.Values[0]}, &points[index]
+	}
+	return results, nil
+}
+
+// FindNearestTimes is Nearest without the values, which is faster.
+func (r Reader) FindNearestTimes(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
+	query := NewNearestQuery(timestamp, direction)
+	query.GetNearest().IgnoresValue = true
+	pages, err := r.FetchFirstPages(ctx, query, ids, series.AllTime, 0)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeSinglePoints(pages)
+}
+
+// Ends returns the time after the last point of each of ids, or series.MinTime if it has none.
+func (r Reader) Ends(ctx context.Context, ids []series.StreamID) ([]int64, error) {
+	points, err := r.FindNearestTimes(ctx, ids, series.EndOfTime, series.Backward)
+	ends := slices.Repeat([]int64{series.MinTime}, len(points))
+	for index, point := range points {
+		if point != nil {
+			ends[index] = point.Time + 1
+		}
+	}
+	return ends, err
+}
+
+// Extent returns the smallest interval that holds all points of ids, or false if they have none.
+func (r Reader) Extent(ctx context.Context, ids []series.StreamID) (_ series.Interval, hasPoints bool, _ error) {
+	first, err := r.FindNearestTimes(ctx, ids, series.MinTime, series.Forward)
+	if err != nil {
+		return series.Interval{}, false, err
+	}
+	last, err := r.FindNearestTimes(ctx, ids, series.EndOfTime, series.Backward)
+	if extent := series.CoverPoints(slices.Concat(first, last)); err == nil && extent.Start < extent.End {
+		return extent, true, nil
+	}
+	return series.Interval{}, false, err
+}

@@ -1,0 +1,182 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/internal/query/source"
+	"github.com/phasordb/phasordb/series"
+)
+
+type windowPart = series.Part[[]quantity.FilteredWindow]
+
+// WindowResult has the windows of the first stream or quantity, then those of the second, and so on.
+type WindowResult struct {
+	Result[windowPart]
+	Width time.Duration
+}
+
+// ScanWindows returns the statistics of plan.Windows. The caller must cancel ctx.
+func (e *Executor) ScanWindows(ctx context.Context, plan *Plan) (result WindowResult, _ error) {
+	data, err := e.selectDataset(ctx, plan)
+	if err != nil {
+		return result, err
+	}
+	return e.scanDatasetWindows(ctx, data)
+}
+
+func (e *Executor) scanDatasetWindows(ctx context.Context, data dataset) (result WindowResult, _ error) {
+	plan := data.plan
+	grid, err := e.chooseGrid(ctx, data)
+	if err == nil {
+		ctx, err = e.ReserveScan(ctx, data.streams)
+	}
+	if err != nil {
+		return result, err
+	}
+	result = WindowResult{Result[windowPart]{Streams: data.streams, Context: ctx}, grid.Width}
+	owners := e.Reader
+	owners.UsesArithmeticMeans = plan.Windows.Mean == quantity.MeanArithmetic
+	if e.canPushDown(plan, data.streams) {
+		e.warnOfCoverage(data.interval)
+		e.expectLateWarnings()
+		result.Parts = e.reportOmittedMeans(data.streams, e.scanPushedWindows(ctx, owners, data, grid))
+		return result, nil
+	}
+	var summaries quantity.WindowScanner
+	if plan.SummarizesStoredPoints() {
+		summaries = quantity.StartScan(ctx, owners.GetScheduler(), owners.ScanWindows, series.ListIDs(data.streams), grid)
+	} else if plan.calibrates && plan.Resampling == nil && !slices.ContainsFunc(data.quantities, (*quantity.Quantity).IsComputed) {
+		summaries = owners.ScanWindows
+	}
+	if data, err = e.prepareWindows(ctx, data, grid.Interval); err == nil {
+		err = e.checkScan(ctx, &data)
+	}
+	if err != nil {
+		return result, err
+	}
+	if summaries == nil {
+		result.Parts = e.computeWindows(ctx, data, grid)
+		return result, nil
+	}
+	result.Parts = data.reader.ScanSummaries(ctx, summaries, data.quantities, data.excluded, grid, plan.Windows.Mean)
+	if !owners.UsesArithmeticMeans && slices.ContainsFunc(data.quantities, (*quantity.Quantity).IsAngle) {
+		e.expectLateWarnings()
+		result.Parts = e.reportOmittedMeans(data.streams, result.Parts)
+	}
+	return result, nil
+}
+
+func (e *Executor) chooseGrid(ctx context.Context, data dataset) (grid quantity.WindowGrid, err error) {
+	rule, bounds := data.plan.Windows, data.plan.Bounds
+	if rule.Mean == quantity.MeanCircular {
+		for _, selected := range data.quantities {
+			if err := selected.CheckCircularMean(); err != nil {
+				return grid, series.AsError(err).WithPrefix("mean=circular")
+			}
+		}
+	}
+	if rule.MaxCount == 0 {
+		if rule.Width <= 0 {
+			return grid, invalidf("width=%v, expected a positive duration", rule.Width)
+		}
+		if bounds.OmitsStart { // Anchor the windows at the Unix epoch.
+			bounds.Start = min(series.MinTime/int64(rule.Width)*int64(rule.Width), bounds.End)
+		}
+		return quantity.WindowGrid{Interval: bounds.Interval, Width: rule.Width}, bounds.Validate()
+	}
+	ids := series.ListIDs(data.streams)
+	if data.plan.isAnalysis() {
+		ids = data.listInputIDs()
+	}
+	grid.Interval, err = e.limitToData(ctx, ids, bounds)
+	grid.Interval, grid.Width = grid.Interval.AlignWindows(rule.MaxCount)
+	return grid, err
+}
+
+// prepareWindows completes data, whose windows cover interval. They exclude bad samples by default. The result has quantities.
+func (e *Executor) prepareWindows(ctx context.Context, data dataset, interval series.Interval) (dataset, error) {
+	data.widenedInterval = interval
+	switch plan := data.plan; {
+	case plan.isAnalysis() || data.reader.StatusMask != 0:
+		return data, nil
+	case !plan.Status.IsExplicit || plan.Status.CountsFlagged:
+		found, err := e.findDefaultStatuses(ctx, plan, e.prefetchStatuses(ctx, plan, data.streams), data.streams, interval)
+		data.quantities, data.reader = found.quantities, found.reader
+		return data, err
+	case data.quantities == nil:
+		described, err := e.DescribeStreams(ctx, plan.Selection, data.streams)
+		data.quantities = convertToQuantities(described)
+		return data, IgnoreDamagedMetadata(err)
+	default:
+		return data, nil
+	}
+}
+
+// computeWindows reads every point.
+func (e *Executor) computeWindows(ctx context.Context, data dataset, grid quantity.WindowGrid) iter.Seq2[windowPart, error] {
+	parts := data.reader.PrefetchWindows(ctx, data.quantities, grid, data.plan.Windows.Mean)
+	return ConvertParts(Result[series.Part[[]series.Window]]{Parts: appendWarnings(e, data, parts)}, quantity.KeepWindows).Parts
+}
+
+// scanPushedWindows lets the owners omit the flagged samples.
+func (e *Executor) scanPushedWindows(ctx context.Context, owners source.Reader, data dataset, grid quantity.WindowGrid) iter.Seq2[windowPart, error] {
+	request := owners.NewWindowQuery(grid.Width)
+	pushStatusRule(data.plan, request)
+	return func(yield func(windowPart, error) bool) {
+		var conflicting []series.StreamID
+		for page, err := range owners.ScanPages(ctx, request, series.ListIDs(data.streams), grid.Interval) {
+			var windows []series.Window
+			if err == nil {
+				e.addWarnings(pb.ToWarnings(page.Data.Warnings)...)
+				windows, err = page.Data.Windows.ToSeries()
+			}
+			if !yield(windowPart{StreamIndex: page.StreamIndex, Data: quantity.KeepWindows(windows)}, err) || err != nil {
+				return
+			}
+			if page.Data.HasConflicts {
+				conflicting = append(conflicting, data.streams[page.StreamIndex].ID)
+			}
+		}
+		if err := e.warnOfConflicts(ctx, slices.Compact(conflicting)); err != nil {
+			yield(windowPart{}, err)
+		}
+	}
+}
+
+// reportOmittedMeans yields parts, and then adds a warning for each of streams that has windows with points but no mean.
+func (e *Executor) reportOmittedMeans(streams []series.Stream, parts iter.Seq2[windowPart, error]) iter.Seq2[windowPart, error] {
+	return func(yield func(windowPart, error) bool) {
+		counts := make([]uint64, len(streams))
+		for part, err := range parts {
+			for _, window := range part.Data {
+				if math.IsNaN(window.Mean) && window.Count > 0 {
+					counts[part.StreamIndex]++
+				}
+			}
+			if !yield(part, err) || err != nil {
+				return
+			}
+		}
+		for index, count := range counts {
+			if count > 0 {
+				name := formatName(streams[index])
+				message := fmt.Sprintf("%d windows of %s contain a wrap, and have a mean of NaN; mean=circular reads all their points", count, name)
+				e.addWarnings(series.Warning{Code: series.WarningMeanOmitted, Name: name, Count: count, Message: message})
+			}
+		}
+	}
+}
+
+func formatName(stream series.Stream) string {
+	if stream.Name == "" {
+		return stream.ID.String()
+	}
+	return stream.Name
+}
