@@ -33,6 +33,10 @@ type ClusterStatus struct {
 	Quarantines  []QuarantineStatus  `json:"quarantines"`
 	// DownCoordinators has the addresses of the coordinators and the config store members that fail their probes.
 	DownCoordinators []string `json:"down_coordinators"`
+	// Voters are the members of the config store that vote, by etcd's own list.
+	Voters []VoterStatus `json:"voters"`
+	// Tolerances says what each kind of failure would do now. It is empty if the status is stale.
+	Tolerances []Tolerance `json:"tolerances"`
 	// Pins lists the largest groups of closed journal segments that await a release.
 	Pins []SegmentPin `json:"pins"`
 	// Problems omits those of DownNodes. ListProblems returns both.
@@ -81,6 +85,46 @@ type CoordinatorStatus struct {
 	Location string `json:"location"`
 	ProgramVersion
 }
+
+// VoterStatus describes a voting member of the config store. Endpoint and Location are empty if it does not answer.
+type VoterStatus struct {
+	Name     string `json:"name"`
+	Endpoint string `json:"endpoint"`
+	Location string `json:"location"`
+	State    string `json:"state"`
+}
+
+// The values of VoterStatus.State.
+const (
+	VoterRunning     = "running"
+	VoterWaiting     = "waiting" // It has restarted, and does not vote until the others have a quorum.
+	VoterUnreachable = "unreachable"
+)
+
+// Tolerance is the worst outcome of a kind of failure, if that were permanent.
+type Tolerance struct {
+	Failure string  `json:"failure"`
+	Outcome Outcome `json:"outcome"`
+	// Reason names a failure with that outcome. It is empty for OutcomeContinues.
+	Reason string `json:"reason"`
+}
+
+// The values of Tolerance.Failure.
+const (
+	FailureMachine        = "machine"
+	FailureSite           = "site"
+	FailureSiteAndMachine = "site_and_machine"
+)
+
+// Outcome is what a failure does to the cluster.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeContinues     Outcome = "continues"
+	OutcomeNeedsOperator Outcome = "needs_operator" // Service stops until an operator acts, and no acknowledged write is lost.
+	OutcomeLosesData     Outcome = "loses_data"     // Acknowledged writes can be lost.
+)
 
 // NodeStatus describes a storage node whose journal is open. The fields after
 // Reachable are zero if it is false.
@@ -172,6 +216,8 @@ type ReplicaStatus struct {
 	MissingRecordCount int64  `json:"missing_record_count"`
 	// AbstainingJournalCount counts the journals in whose seal the replica would not vote.
 	AbstainingJournalCount int `json:"abstaining_journal_count"`
+	// Excluded is true from a promotion without this replica until it has returned and caught up.
+	Excluded bool `json:"excluded"`
 	ProgramVersion
 }
 

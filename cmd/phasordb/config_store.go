@@ -20,13 +20,18 @@ type configStoreFlags struct {
 	EtcdTLSDir string   `name:"etcd-tls-dir" placeholder:"DIR" help:"The ca.crt, tls.crt and tls.key for an external etcd. The default is --tls-dir."`
 }
 
-// withStore calls use with a connection through which a read has succeeded.
-func (f *configStoreFlags) withStore(ctx context.Context, use func(*configstore.Store) error) error {
+// openStore does not wait for the config store.
+func (f *configStoreFlags) openStore() (*configstore.Store, error) {
 	identity, err := security.LoadEtcdIdentity(f.EtcdTLSDir, f.TLSDir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	store, err := configstore.Open(task.System, etcdclient.NewConnector(f.Etcd, identity.NewMutualConfig()))
+	return configstore.Open(task.System, etcdclient.NewConnector(f.Etcd, identity.NewMutualConfig()))
+}
+
+// withStore calls use with a connection through which a read has succeeded.
+func (f *configStoreFlags) withStore(ctx context.Context, use func(*configstore.Store) error) error {
+	store, err := f.openStore()
 	if err != nil {
 		return err
 	}

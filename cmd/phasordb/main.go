@@ -46,6 +46,7 @@ type commands struct {
 	Backup     backupCommand     `cmd:"" group:"Operations" help:"Save the config store to a file."`
 	BackupData backUpDataCommand `cmd:"" group:"Operations" help:"Copy all data to another object store, incrementally."`
 	Restore    restoreCommand    `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
+	Promote    promoteCommand    `cmd:"" group:"Operations" help:"Continue on the coordinators and replicas that answer, after the loss of a site. Never run it in two sites."`
 	Attest     attestCommand     `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
 }
 

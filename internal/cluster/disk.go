@@ -122,12 +122,13 @@ func (r Registration) beginRebuild(state *State, current *Replica, diskID uint64
 		return []Step{{Replica: &next}}, nil
 	}
 	var complete []*Replica
-	for _, member := range state.ListMembers(r.ID.Group) {
+	included := state.ListIncludedMembers(r.ID.Group)
+	for _, member := range included {
 		if member.ID != r.ID && !member.Rebuilding {
 			complete = append(complete, member)
 		}
 	}
-	if len(complete) < Majority(r.GroupSize) {
+	if len(complete) < Majority(len(included)) {
 		return nil, fmt.Errorf("%w: replica %v may still run at %s, and %d of the other members are complete",
 			ErrGroupRebuilding, r.ID, current.Address, len(complete))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -35,6 +36,9 @@ func (s *State) CheckSucceeds(earlier *State) error {
 	if s.GenerationID != earlier.GenerationID {
 		return fmt.Errorf("the config store holds generation %d of another restore: its ID is %016x, expected %016x",
 			s.Generation, s.GenerationID, earlier.GenerationID)
+	}
+	if relation := s.Promotions.Compare(earlier.Promotions); relation == lineage.Diverged {
+		return lineage.ErrPromotedTwice
 	}
 	if s.FormatVersion < earlier.FormatVersion {
 		return fmt.Errorf("the config store went backward: it has format version %d, expected at least %d",

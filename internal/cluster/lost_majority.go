@@ -1,12 +1,12 @@
 package cluster
 
-// HasLostMajority reports whether a majority of the group of the journal id is rebuilding.
+// HasLostMajority reports whether a majority of the voters of the journal id is rebuilding.
 // No replica may then know which of the journal's earlier records are released.
 func (s *State) HasLostMajority(id JournalID) bool {
 	if s.Journals[id] == nil {
 		return false
 	}
-	members, rebuildingCount := s.ListMembers(s.Journals[id].Group), 0
+	members, rebuildingCount := s.ListVoters(s.Journals[id]), 0
 	for _, member := range members {
 		if member.Rebuilding {
 			rebuildingCount++

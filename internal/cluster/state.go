@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 // JournalID identifies the journal of one node incarnation, and thereby that
@@ -41,6 +43,7 @@ type Journal struct {
 	Node           string
 	Address        string
 	Group          string
+	NonVoters      MemberSet // The members that were excluded when the journal was opened.
 	State          JournalState
 	End            uint64
 	Draining       bool
@@ -68,10 +71,12 @@ type Replica struct {
 	SavedStartToken uint64
 	// HasNewAddress is set until a node has found Address in the object store's checkpoint.
 	HasNewAddress bool
-	Rebuilding    bool
-	Draining      bool
-	Location      Location
-	Unknown       UnknownFields
+	// IsExcluded is set by a promotion without this member, and cleared by the member once it has caught up.
+	IsExcluded bool
+	Rebuilding bool
+	Draining   bool
+	Location   Location
+	Unknown    UnknownFields
 }
 
 // State is a consistent, immutable snapshot of the config store. Successive
@@ -89,6 +94,7 @@ type State struct {
 	// GenerationID distinguishes restores that chose the same Generation, as those onto two copies of an object store can.
 	// It is random, or zero if no restore has set it. The restore of an earlier release keeps that of its base.
 	GenerationID  uint64
+	Promotions    lineage.Promotions
 	FormatVersion FormatVersion
 	Upgrade       Upgrade
 	Settings      Settings

@@ -129,9 +129,10 @@ type ClusterConfig struct {
 	// If not zero, the random ID of the restore that is replacing all other keys.
 	RestoreId uint64 `protobuf:"fixed64,5,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Random. It distinguishes restores that chose the same generation. See docs/internals/formats/checkpoint.md.
-	GenerationId       uint64 `protobuf:"fixed64,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	IsFinalizationHeld bool   `protobuf:"varint,10,opt,name=is_finalization_held,json=isFinalizationHeld,proto3" json:"is_finalization_held,omitempty"` // It prevents the next automatic finalization.
-	MigratedEpochSum   uint64 `protobuf:"varint,11,opt,name=migrated_epoch_sum,json=migratedEpochSum,proto3" json:"migrated_epoch_sum,omitempty"`       // The sum of all epochs at a migration from format version 1 or 2.
+	GenerationId       uint64   `protobuf:"fixed64,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	IsFinalizationHeld bool     `protobuf:"varint,10,opt,name=is_finalization_held,json=isFinalizationHeld,proto3" json:"is_finalization_held,omitempty"` // It prevents the next automatic finalization.
+	MigratedEpochSum   uint64   `protobuf:"varint,11,opt,name=migrated_epoch_sum,json=migratedEpochSum,proto3" json:"migrated_epoch_sum,omitempty"`       // The sum of all epochs at a migration from format version 1 or 2.
+	Promotions         []uint64 `protobuf:"fixed64,20,rep,packed,name=promotions,proto3" json:"promotions,omitempty"`                                     // A random ID for each promotion of half of a journal group, oldest first. Format version 5.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -220,6 +221,13 @@ func (x *ClusterConfig) GetMigratedEpochSum() uint64 {
 		return x.MigratedEpochSum
 	}
 	return 0
+}
+
+func (x *ClusterConfig) GetPromotions() []uint64 {
+	if x != nil {
+		return x.Promotions
+	}
+	return nil
 }
 
 // Key "settings". An absent key has the zero values.
@@ -677,9 +685,10 @@ type JournalRecord struct {
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Group         string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	State         JournalState           `protobuf:"varint,4,opt,name=state,proto3,enum=phasordb.v1.JournalState" json:"state,omitempty"`
-	End           uint64                 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`           // The last sequence number, in the state SEALED.
-	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"` // The node accepts no further ranges.
-	Location      string                 `protobuf:"bytes,7,opt,name=location,proto3" json:"location,omitempty"`  // The node's --location. Since format version 2.
+	End           uint64                 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`                               // The last sequence number, in the state SEALED.
+	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`                     // The node accepts no further ranges.
+	Location      string                 `protobuf:"bytes,7,opt,name=location,proto3" json:"location,omitempty"`                      // The node's --location. Since format version 2.
+	NonVoters     uint32                 `protobuf:"varint,20,opt,name=non_voters,json=nonVoters,proto3" json:"non_voters,omitempty"` // Bit N is set if the journal omits member N of its group. It never changes. Format version 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +772,13 @@ func (x *JournalRecord) GetLocation() string {
 	return ""
 }
 
+func (x *JournalRecord) GetNonVoters() uint32 {
+	if x != nil {
+		return x.NonVoters
+	}
+	return 0
+}
+
 // Key "replica/GROUP/MEMBER".
 type ReplicaRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -782,6 +798,7 @@ type ReplicaRecord struct {
 	HasNewAddress bool `protobuf:"varint,10,opt,name=has_new_address,json=hasNewAddress,proto3" json:"has_new_address,omitempty"`
 	// A start_token that the checkpoint on the disk has reached. Since format version 4.
 	SavedStartToken uint64 `protobuf:"fixed64,11,opt,name=saved_start_token,json=savedStartToken,proto3" json:"saved_start_token,omitempty"`
+	IsExcluded      bool   `protobuf:"varint,20,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"` // After a promotion without this member, new journals omit it. Format version 5.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -891,6 +908,13 @@ func (x *ReplicaRecord) GetSavedStartToken() uint64 {
 		return x.SavedStartToken
 	}
 	return 0
+}
+
+func (x *ReplicaRecord) GetIsExcluded() bool {
+	if x != nil {
+		return x.IsExcluded
+	}
+	return false
 }
 
 // The key that a running coordinator holds in an election. The first release leaves it empty.
@@ -1104,7 +1128,7 @@ var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xab\x02\n" +
+	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xcb\x02\n" +
 	"\rClusterConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -1118,7 +1142,10 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x06 \x01(\x06R\fgenerationId\x120\n" +
 	"\x14is_finalization_held\x18\n" +
 	" \x01(\bR\x12isFinalizationHeld\x12,\n" +
-	"\x12migrated_epoch_sum\x18\v \x01(\x04R\x10migratedEpochSum\"r\n" +
+	"\x12migrated_epoch_sum\x18\v \x01(\x04R\x10migratedEpochSum\x12\x1e\n" +
+	"\n" +
+	"promotions\x18\x14 \x03(\x06R\n" +
+	"promotions\"r\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +
@@ -1155,7 +1182,7 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x05Slice\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\xce\x01\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xed\x01\n" +
 	"\rJournalRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1163,7 +1190,9 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.phasordb.v1.JournalStateR\x05state\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x04R\x03end\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
-	"\blocation\x18\a \x01(\tR\blocation\"\xdc\x02\n" +
+	"\blocation\x18\a \x01(\tR\blocation\x12\x1d\n" +
+	"\n" +
+	"non_voters\x18\x14 \x01(\rR\tnonVoters\"\xfd\x02\n" +
 	"\rReplicaRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1d\n" +
@@ -1180,7 +1209,9 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"startToken\x12&\n" +
 	"\x0fhas_new_address\x18\n" +
 	" \x01(\bR\rhasNewAddress\x12*\n" +
-	"\x11saved_start_token\x18\v \x01(\x06R\x0fsavedStartToken\"~\n" +
+	"\x11saved_start_token\x18\v \x01(\x06R\x0fsavedStartToken\x12\x1f\n" +
+	"\vis_excluded\x18\x14 \x01(\bR\n" +
+	"isExcluded\"~\n" +
 	"\x0fCandidateRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12\x1a\n" +

@@ -47,6 +47,17 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Promotions) > 0 {
+		for iNdEx := len(m.Promotions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Promotions[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Promotions)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.MigratedEpochSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MigratedEpochSum))
 		i--
@@ -424,6 +435,13 @@ func (m *JournalRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NonVoters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NonVoters))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Location) > 0 {
 		i -= len(m.Location)
 		copy(dAtA[i:], m.Location)
@@ -504,6 +522,18 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExcluded {
+		i--
+		if m.IsExcluded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SavedStartToken != 0 {
 		i -= 8
@@ -801,6 +831,9 @@ func (m *ClusterConfig) SizeVT() (n int) {
 	if m.MigratedEpochSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MigratedEpochSum))
 	}
+	if len(m.Promotions) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Promotions)*8)) + len(m.Promotions)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -960,6 +993,9 @@ func (m *JournalRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NonVoters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NonVoters))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1005,6 +1041,9 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	}
 	if m.SavedStartToken != 0 {
 		n += 9
+	}
+	if m.IsExcluded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

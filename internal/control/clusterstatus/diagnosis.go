@@ -28,7 +28,7 @@ func (l *problemList) add(severity series.Severity, code, action, format string,
 // diagnose returns the critical problems first, and causes before their effects.
 func (o *observation) diagnose(status series.ClusterStatus) []series.Problem {
 	var problems problemList
-	o.diagnoseMembers(&problems)
+	o.diagnoseMembers(&problems, status.Voters)
 	o.diagnoseDatabase(&problems)
 	o.diagnoseCoordinators(&problems)
 	o.diagnoseGroups(&problems, status)

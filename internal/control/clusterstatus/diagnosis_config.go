@@ -6,6 +6,9 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/promotion"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
 )
 
 func (o *observation) listFailedMembers() (endpoints []string) {
@@ -18,7 +21,7 @@ func (o *observation) listFailedMembers() (endpoints []string) {
 }
 
 func isMemberDown(member configstore.MemberReport) bool {
-	return member.ReadError != nil && member.UsedBytes == 0 // A member without a quorum still reports its size.
+	return member.ReadError != nil && member.UsedBytes == 0 && member.Coordinator == nil // A member without a quorum still reports its size.
 }
 
 func (o *observation) listDownCoordinators() (addresses []string) {
@@ -36,16 +39,36 @@ func (o *observation) listDownCoordinators() (addresses []string) {
 	return addresses
 }
 
-func (o *observation) diagnoseMembers(problems *problemList) {
+// diagnoseQuorum reports whether the config store works.
+func (o *observation) diagnoseQuorum(problems *problemList, voters []series.VoterStatus) (isWorking bool) {
+	var reports []*pb.CoordinatorReport
+	for _, member := range o.members {
+		reports = append(reports, member.Coordinator)
+	}
+	if promotion.CheckSingleLineage(reports) != nil {
+		problems.add(critical, "promoted_twice", "Stop every server of one part, and follow \"Both sites were promoted\" in docs/sites.md.",
+			"two parts of the cluster were promoted separately, so the nodes and replicas that reach both have stopped")
+		return false
+	}
 	failed := o.listFailedMembers()
-	if o.registry == nil && len(failed) == len(o.members) {
-		problems.add(critical, "config_store_unavailable",
-			"Start every coordinator, or every member of an external etcd, with its data directory. "+
-				"If they run, check this node's network path to them.",
-			"no config store member (%s) completes a read, so takeovers and flushes wait and this status may be stale",
-			strings.Join(failed, ", "))
+	if o.registry != nil || len(failed) < len(o.members) {
+		return true
+	}
+	action := "Start every coordinator, or every member of an external etcd, with its data directory. " +
+		"If they run, check this server's network path to them."
+	if unreachable := listUnreachableVoters(voters); len(unreachable) > 0 {
+		action = "Start " + strings.Join(unreachable, ", ") + ", or repair the network."
+	}
+	problems.add(critical, "config_store_unavailable", action+o.describePromotion(false),
+		"no config store member (%s) completes a read, so takeovers and flushes wait and this status may be stale", strings.Join(failed, ", "))
+	return false
+}
+
+func (o *observation) diagnoseMembers(problems *problemList, voters []series.VoterStatus) {
+	if !o.diagnoseQuorum(problems, voters) {
 		return
 	}
+	o.diagnoseVoters(problems, voters)
 	if o.isStale() {
 		problems.add(warning, "status_stale", "Ask another node before you act on this status.",
 			"this node's copy of the cluster state is behind the config store, or could not be compared with it")

@@ -7,18 +7,21 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/series"
 )
 
 // groupSummary counts the members of a journal group.
 type groupSummary struct {
-	size, registeredCount, reachableCount, rebuildingCount int
+	size, registeredCount, excludedCount int
+	// The other counts omit the excluded members.
+	reachableCount, rebuildingCount int
 	// A member is impaired if it is unreachable or repairing.
 	impairedCount int
 }
 
 func (g groupSummary) isMajority(memberCount int) bool {
-	return memberCount >= cluster.Majority(g.size)
+	return memberCount >= cluster.Majority(g.size-g.excludedCount)
 }
 
 // isRepairing reports whether replica may lack acknowledged records.
@@ -32,6 +35,11 @@ func (o *observation) summarizeGroups(replicas []series.ReplicaStatus) map[strin
 		group := groups[replica.Group]
 		group.size = o.state.Replicas[cluster.ReplicaID{Group: replica.Group, Member: replica.Member}].GroupSize
 		group.registeredCount++
+		if replica.Excluded {
+			group.excludedCount++
+			groups[replica.Group] = group
+			continue
+		}
 		if replica.Reachable {
 			group.reachableCount++
 		}
@@ -53,7 +61,7 @@ func (o *observation) diagnoseGroups(problems *problemList, status series.Cluste
 	}
 	groups := o.summarizeGroups(status.Replicas)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
-		diagnoseGroup(problems, name, groups[name])
+		o.diagnoseGroup(problems, name, groups[name])
 	}
 	for _, replica := range status.Replicas {
 		o.diagnoseReplica(problems, replica, groups[replica.Group])
@@ -61,17 +69,20 @@ func (o *observation) diagnoseGroups(problems *problemList, status series.Cluste
 	}
 }
 
-func diagnoseGroup(problems *problemList, name string, group groupSummary) {
+func (o *observation) diagnoseGroup(problems *problemList, name string, group groupSummary) {
 	switch {
 	case group.registeredCount < group.size:
 		problems.add(warning, "journal_group_incomplete", "Start the remaining members with `phasordb journal`. "+
 			"If the group is the result of a wrong --group, stop its replicas and run `phasordb drain --group "+name+"`.",
 			"journal group %s has %d of %d members, so no node uses it", name, group.registeredCount, group.size)
 	case !group.isMajority(group.reachableCount):
-		problems.add(critical, "journal_majority_unreachable",
-			"Restart the unreachable replicas with their data directories, or repair the network. Leave the others running.",
+		action := "Restart the unreachable replicas with their data directories, or repair the network. Leave the others running."
+		if o.registry != nil { // Otherwise the problem of the config store has the command.
+			action += o.describePromotion(true)
+		}
+		problems.add(critical, "journal_majority_unreachable", action,
 			"only %d of %d replicas of journal group %s answer, so its nodes serve no writes or queries",
-			group.reachableCount, group.size, name)
+			group.reachableCount, group.size-group.excludedCount, name)
 	case group.isMajority(group.rebuildingCount):
 		problems.add(critical, "possible_data_loss",
 			"If the original disk of such a replica exists, delete its file `identity` and restart the replica with it. "+
@@ -112,12 +123,12 @@ func (o *observation) findSealBlocker(journal *cluster.Journal) (_ sealBlocker, 
 	if journal.State != cluster.Sealing {
 		return sealBlocker{}, false
 	}
-	members := o.state.ListMembers(journal.Group)
+	members := o.state.ListVoters(journal)
 	var unreachable, abstaining, attestable []string
 	for _, member := range members {
 		if report := o.replicas[member.ID]; report == nil {
 			unreachable = append(unreachable, member.ID.String())
-		} else if findJournal(report, journal.ID).GetAbstains() {
+		} else if protocol.FindJournalStatus(report, journal.ID).GetAbstains() {
 			abstaining = append(abstaining, member.ID.String())
 			if !member.Rebuilding {
 				attestable = append(attestable, member.Address)
@@ -142,6 +153,9 @@ func (o *observation) findSealBlocker(journal *cluster.Journal) (_ sealBlocker, 
 func (o *observation) diagnoseReplica(problems *problemList, replica series.ReplicaStatus, group groupSummary) {
 	id := cluster.ReplicaID{Group: replica.Group, Member: replica.Member}
 	switch {
+	case replica.Excluded:
+		problems.add(warning, "replica_excluded", "Start it, with its data directory or an empty one. It catches up and votes again by itself.",
+			"journal replica %s at %s has not caught up since a promotion excluded it", id, replica.Address)
 	case !replica.Reachable:
 		action := "Restart it with its data directory. "
 		// Any majority of the group may be the only one that has an acknowledged write.

@@ -20,6 +20,7 @@ const probeTimeout = 500 * time.Millisecond
 
 // ConfigStore is the part of configstore.Store that a status needs.
 type ConfigStore interface {
+	IsLoaded() bool
 	Snapshot() *cluster.State
 	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
 	ProbeMembers(context.Context) []configstore.MemberReport
@@ -85,6 +86,22 @@ func ProbeCluster(ctx context.Context, dependencies Dependencies) series.Cluster
 	return observeCurrentCluster(ctx, dependencies).summarize()
 }
 
+// probeWithoutState returns the status of a server that has not read the config store yet. It has only the coordinators.
+func probeWithoutState(ctx context.Context, dependencies Dependencies) series.ClusterStatus {
+	ctx, cancel := dependencies.Scheduler.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	o := newObservation(cluster.NewState(0, 0))
+	o.members = dependencies.ConfigStore.ProbeMembers(ctx)
+	status := series.ClusterStatus{Stale: true, Voters: o.listVoters(), DownCoordinators: o.listDownCoordinators()}
+	var problems problemList
+	if o.diagnoseQuorum(&problems, status.Voters) {
+		problems.add(critical, "server_starting", "Ask another server. If this persists, read this one's log.",
+			"the config store answers, but this server has not read the state of the cluster yet")
+	}
+	status.Problems = problems
+	return status
+}
+
 // observeCurrentCluster repeats an observation that is stale.
 func observeCurrentCluster(ctx context.Context, dependencies Dependencies) *observation {
 	result := observeCluster(ctx, dependencies, nil)
@@ -133,20 +150,7 @@ func observeCluster(ctx context.Context, dependencies Dependencies, registry *co
 
 func (o *observation) probeReplicas(ctx context.Context, dependencies Dependencies) {
 	groups := group.Client{Scheduler: dependencies.Scheduler, Network: dependencies.Network}
-	replicas := o.state.ListReplicas()
-	calls := task.StartCalls(dependencies.Scheduler, len(replicas), func(index int) *pb.ReplicaStatus {
-		report, err := groups.GetStatus(ctx, o.state, replicas[index].ID)
-		if err != nil {
-			return nil
-		}
-		return report
-	})
-	for range replicas {
-		index, report := calls.Next()
-		if report != nil {
-			o.replicas[replicas[index].ID] = report
-		}
-	}
+	o.replicas = groups.PollReplicas(ctx, o.state)
 }
 
 func (o *observation) probeRegisteredServers(ctx context.Context, dependencies Dependencies) {

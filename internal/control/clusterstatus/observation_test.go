@@ -15,6 +15,8 @@ import (
 // laggingStore has a mirror that advances to nextRevision when it is awaited. The config store is at revision 2.
 type laggingStore struct{ revision, nextRevision int64 }
 
+func (*laggingStore) IsLoaded() bool { return true }
+
 func (s *laggingStore) Snapshot() *cluster.State { return &cluster.State{Revision: s.revision} }
 
 func (s *laggingStore) WaitUntil(_ context.Context, condition func(*cluster.State) bool) (*cluster.State, error) {

@@ -33,7 +33,7 @@ type probeRound struct {
 	err      error
 }
 
-// NewService returns the status service of the node called nodeName.
+// NewService returns the status service of the server called nodeName.
 func NewService(dependencies Dependencies, nodeName string) pbconnect.StatusServiceHandler {
 	return &service{dependencies: dependencies, nodeName: nodeName}
 }
@@ -60,9 +60,14 @@ func (s *service) joinRound(ctx context.Context) *probeRound {
 }
 
 func (s *service) runRound(ctx context.Context, round *probeRound) {
-	observed := observeCurrentCluster(ctx, s.dependencies)
-	status := s.addLastKnown(observed.summarize())
-	s.addKnownCoordinators(ctx, observed, &status)
+	var status series.ClusterStatus
+	if s.dependencies.ConfigStore.IsLoaded() {
+		observed := observeCurrentCluster(ctx, s.dependencies)
+		status = s.addLastKnown(observed.summarize())
+		s.addKnownCoordinators(ctx, observed, &status)
+	} else {
+		status = probeWithoutState(ctx, s.dependencies)
+	}
 	status.ReportedBy = s.nodeName
 	round.document, round.err = json.Marshal(status)
 	s.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/failure"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -23,10 +24,12 @@ func (o *observation) summarize() series.ClusterStatus {
 		Coordinators: o.listCoordinators(), DownCoordinators: o.listDownCoordinators(), FormatVersion: int(o.state.FormatVersion),
 		FinalizationPending: !o.state.Permits(cluster.NewestFormatVersion), FinalizationHeld: o.state.Upgrade.IsHeld,
 	}
-	status.Ranges = o.countRanges(o.summarizeGroups(status.Replicas))
+	status.Ranges = o.countRanges()
 	status.Ready = status.Ranges.Serving == status.Ranges.Total
 	status.Quarantines = o.listQuarantines(status.Nodes)
+	status.Voters = o.listVoters()
 	status.Problems = o.diagnose(status)
+	status.Tolerances = o.assessTolerances(status)
 	status.Advisories = o.diagnoseLayout(status)
 	if o.registry != nil {
 		status.Events = o.registry.EventHistory.Events
@@ -35,12 +38,11 @@ func (o *observation) summarize() series.ClusterStatus {
 	return status
 }
 
-func (o *observation) countRanges(groups map[string]groupSummary) series.RangeCounts {
+func (o *observation) countRanges() series.RangeCounts {
 	canServe := map[cluster.JournalID]bool{}
 	for id, report := range o.nodes {
 		journal := o.state.Journals[id]
-		group := groups[journal.Group]
-		canServe[id] = group.isMajority(group.reachableCount) && len(listNodeOutages(journal.Node, report)) == 0
+		canServe[id] = o.hasReachableMajority(journal) && len(listNodeOutages(journal.Node, report)) == 0
 	}
 	counts := series.RangeCounts{Total: len(o.state.Ranges)}
 	for _, record := range o.state.Ranges {
@@ -56,6 +58,12 @@ func (o *observation) countRanges(groups map[string]groupSummary) series.RangeCo
 		}
 	}
 	return counts
+}
+
+func (o *observation) hasReachableMajority(journal *cluster.Journal) bool {
+	voters := o.state.ListVoters(journal)
+	voterCount := len(voters)
+	return len(slices.DeleteFunc(voters, func(voter *cluster.Replica) bool { return o.replicas[voter.ID] == nil })) >= cluster.Majority(voterCount)
 }
 
 // hasMissedTransfer reports whether the owner of record is cut off from the config store, and has not learned of that range.
@@ -143,21 +151,11 @@ func (o *observation) listTakeovers() (takeovers []series.TakeoverStatus) {
 			takeover.ReplayingRangeCount += rangeCount
 		}
 		for _, report := range o.replicas {
-			takeover.RetainedBytes = max(takeover.RetainedBytes, findJournal(report, journal.ID).GetBytes())
+			takeover.RetainedBytes = max(takeover.RetainedBytes, protocol.FindJournalStatus(report, journal.ID).GetBytes())
 		}
 		takeovers = append(takeovers, takeover)
 	}
 	return takeovers
-}
-
-// findJournal returns nil if report is nil or does not list the journal.
-func findJournal(report *pb.ReplicaStatus, id cluster.JournalID) *pb.ReplicaJournalStatus {
-	for _, journal := range report.GetJournals() {
-		if cluster.JournalID(journal.Journal) == id {
-			return journal
-		}
-	}
-	return nil
 }
 
 func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
@@ -169,7 +167,7 @@ func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
 		replica := series.ReplicaStatus{
 			Group: id.Group, Member: id.Member, Address: record.Address, Rebuilding: record.Rebuilding, Draining: record.Draining,
 			Reachable: report != nil, UsedBytes: report.GetUsage().GetUsedBytes(), QuotaBytes: report.GetUsage().GetQuotaBytes(),
-			Location: string(record.Location),
+			Location: string(record.Location), Excluded: record.IsExcluded,
 		}
 		for _, journal := range report.GetJournals() {
 			replica.SegmentCount += int(journal.SegmentCount)

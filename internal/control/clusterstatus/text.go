@@ -30,6 +30,17 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
 
+	if status.ClusterID != "" { // Otherwise the server has not read the state.
+		printState(printLine, status)
+	}
+	printVoters(printLine, status.Voters)
+	printSummary(printLine, status)
+	return table.Flush()
+}
+
+type linePrinter func(format string, arguments ...any)
+
+func printState(printLine linePrinter, status *series.ClusterStatus) {
 	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL\tVERSION\tLOCATION")
 	for _, node := range status.Nodes {
 		report := formatReport(node.Reachable,
@@ -48,6 +59,9 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS\tVERSION\tLOCATION")
 	for _, replica := range status.Replicas {
 		state := describeState(replica.Reachable, replica.Draining, replica.Rebuilding)
+		if replica.Excluded {
+			state += ", excluded"
+		}
 		report := formatReport(replica.Reachable,
 			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), strconv.Itoa(replica.SegmentCount), replica.Version)
 		printLine("%s/%d\t%s\t%s\t%s\t%s",
@@ -86,10 +100,45 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	for _, pin := range status.Pins[:min(len(status.Pins), printedPinCount)] {
 		printLine("%s\t%d\t%s\t%d\t%s", pin.Writer, pin.SegmentCount, formatBytes(pin.Bytes), pin.Range, pin.Owner)
 	}
+}
+
+// printVoters prints nothing while all run, because the table of the coordinators then has them.
+func printVoters(printLine linePrinter, voters []series.VoterStatus) {
+	if !slices.ContainsFunc(voters, func(voter series.VoterStatus) bool { return voter.State != series.VoterRunning }) {
+		return
+	}
+	printLine("\nCONFIG STORE VOTER\tENDPOINT\tSTATE\tLOCATION")
+	for _, voter := range voters {
+		printLine("%s\t%s\t%s\t%s", voter.Name, cmp.Or(voter.Endpoint, "-"), voter.State, cmp.Or(voter.Location, "-"))
+	}
+}
+
+var (
+	failureDescriptions = map[string]string{
+		series.FailureMachine: "a machine", series.FailureSite: "a site", series.FailureSiteAndMachine: "a site and one more machine",
+	}
+	outcomeDescriptions = map[series.Outcome]string{
+		series.OutcomeContinues:     "service continues",
+		series.OutcomeNeedsOperator: "service stops until an operator acts, and no acknowledged write is lost",
+		series.OutcomeLosesData:     "acknowledged writes can be lost",
+	}
+)
+
+func printSummary(printLine linePrinter, status *series.ClusterStatus) {
 	ranges, problems := status.Ranges, status.ListProblems()
-	printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned, %d unavailable. Problems: %d.",
-		status.ClusterID, describeCluster(status),
-		ranges.Serving, ranges.Replaying, ranges.Unowned, ranges.Unavailable, len(problems))
+	if status.ClusterID == "" {
+		printLine("\nThe cluster is not ready, as far as %s can tell.", status.ReportedBy)
+	} else {
+		printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned, %d unavailable. Problems: %d.",
+			status.ClusterID, describeCluster(status), ranges.Serving, ranges.Replaying, ranges.Unowned, ranges.Unavailable, len(problems))
+	}
+	for _, tolerance := range status.Tolerances {
+		outcome := outcomeDescriptions[tolerance.Outcome]
+		if tolerance.Reason != "" {
+			outcome += " (" + tolerance.Reason + ")"
+		}
+		printLine("If %s is lost now, %s.", failureDescriptions[tolerance.Failure], outcome)
+	}
 	if status.Retention > 0 {
 		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
 	}
@@ -112,7 +161,6 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		}
 		printLine("  Action: %s", group[0].Action)
 	}
-	return table.Flush()
 }
 
 // groupByAction keeps the order of the first problem of each group.
@@ -142,7 +190,7 @@ func formatTime(unixNanoseconds int64) string {
 	return time.Unix(0, unixNanoseconds).UTC().Format(time.RFC3339)
 }
 
-var plainArgumentPattern = regexp.MustCompile(`^[\w.:/-]+$`)
+var plainArgumentPattern = regexp.MustCompile(`^[\w.,:/-]+$`)
 
 // quoteArgument returns text as one argument of a shell command.
 func quoteArgument(text string) string {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
@@ -115,6 +116,8 @@ func (p *memberPool) confirmIdentity(ctx context.Context, response *etcd.GetResp
 	for range p.members {
 		switch _, vote := votes.Next(); {
 		case vote == nil:
+		case decodePromotions(vote.Entries).Compare(decodePromotions(response.Entries)) == lineage.Diverged:
+			return lineage.ErrPromotedTwice
 		case vote.ClusterID == response.ClusterID && decodeIdentity(vote.Header, vote.Entries...) == expected:
 			agreeingCount++
 		case len(vote.Entries) > 0:

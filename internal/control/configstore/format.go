@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
@@ -39,40 +40,43 @@ func (s *Store) runMigration(ctx context.Context) error {
 // RaiseFormatVersion sets the format version of a loaded Store's cluster, unless that is
 // at least version. It is one transaction, so a caller that crashes can repeat it.
 func (s *Store) RaiseFormatVersion(ctx context.Context, version cluster.FormatVersion) error {
-	return s.updateClusterKey(ctx, func(state *cluster.State) (cluster.FormatVersion, cluster.Upgrade) {
-		return state.RaiseFormatVersion(version)
-	})
+	return s.updateClusterKey(ctx, func(next *cluster.State) { next.FormatVersion, next.Upgrade = next.RaiseFormatVersion(version) })
 }
 
 // FinalizeUnlessHeld is RaiseFormatVersion to the newest version, but changes nothing once HoldFinalization has returned.
 func (s *Store) FinalizeUnlessHeld(ctx context.Context) error {
-	return s.updateClusterKey(ctx, func(state *cluster.State) (cluster.FormatVersion, cluster.Upgrade) {
-		if state.Upgrade.IsHeld {
-			return state.FormatVersion, state.Upgrade
+	return s.updateClusterKey(ctx, func(next *cluster.State) {
+		if !next.Upgrade.IsHeld {
+			next.FormatVersion, next.Upgrade = next.RaiseFormatVersion(cluster.NewestFormatVersion)
 		}
-		return state.RaiseFormatVersion(cluster.NewestFormatVersion)
 	})
 }
 
 // HoldFinalization sets cluster.Upgrade.IsHeld.
 func (s *Store) HoldFinalization(ctx context.Context, isHeld bool) error {
-	return s.updateClusterKey(ctx, func(state *cluster.State) (cluster.FormatVersion, cluster.Upgrade) {
-		upgrade := state.Upgrade
-		upgrade.IsHeld = isHeld
-		return state.FormatVersion, upgrade
+	return s.updateClusterKey(ctx, func(next *cluster.State) { next.Upgrade.IsHeld = isHeld })
+}
+
+// RecordPromotion adds id to the lineage. Every transaction compares clusterKey, so none of another promoted side can commit here.
+func (s *Store) RecordPromotion(ctx context.Context, id uint64) error {
+	return s.updateClusterKey(ctx, func(next *cluster.State) {
+		if !slices.Contains(next.Promotions, id) {
+			next.Promotions = append(slices.Clone(next.Promotions), id)
+		}
 	})
 }
 
-// updateClusterKey commits the result of decide, on condition that the key is as decide saw it, until that changes nothing.
-func (s *Store) updateClusterKey(ctx context.Context, decide func(*cluster.State) (cluster.FormatVersion, cluster.Upgrade)) error {
+// updateClusterKey commits what update does to a shallow copy of the state, on condition that the key is as update saw it, until that changes nothing.
+func (s *Store) updateClusterKey(ctx context.Context, update func(next *cluster.State)) error {
 	for {
 		state := s.Snapshot()
 		next := *state
-		if next.FormatVersion, next.Upgrade = decide(state); next.FormatVersion == state.FormatVersion && next.Upgrade == state.Upgrade {
+		update(&next)
+		value := encodeClusterConfig(&next)
+		if value == encodeClusterConfig(state) {
 			return nil
 		}
-		change := etcd.Transaction{Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(&next))}}
-		if err := s.commitRequest(ctx, state, []etcd.Transaction{change}); err != nil {
+		if err := s.commitRequest(ctx, state, []etcd.Transaction{{Then: []etcd.Operation{makePut(clusterKey, value)}}}); err != nil {
 			return err
 		}
 	}

@@ -3,12 +3,14 @@ package configstore
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 )
 
@@ -65,7 +67,26 @@ func (h *history) recordClusterEntry(entry *mvccpb.KeyValue) {
 
 func (h *history) matchesIdentity(response *etcd.GetResponse) bool {
 	expected := h.identity.Load()
-	return expected == nil || *expected == decodeIdentity(response.Header, response.Entries...)
+	return expected == nil || (*expected == decodeIdentity(response.Header, response.Entries...) && h.acceptPromotions(response.Entries...))
+}
+
+// decodePromotions returns nil unless entries has clusterKey.
+func decodePromotions(entries []*mvccpb.KeyValue) lineage.Promotions {
+	config, _ := decodeClusterConfig(entries) // It is nil after an error.
+	return config.GetPromotions()
+}
+
+// acceptPromotions ends the history if entries are from another promoted part of the cluster. Both parts have
+// the same cluster ID, so a client that reaches both would mix their routes. Neither may serve until one is stopped.
+func (h *history) acceptPromotions(entries ...*mvccpb.KeyValue) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if decodePromotions(entries).Compare(decodePromotions([]*mvccpb.KeyValue{h.clusterEntry})) != lineage.Diverged {
+		return true
+	}
+	slog.Error("stopping", "error", lineage.ErrPromotedTwice)
+	h.markReplaced()
+	return false
 }
 
 // recordEvents returns ErrReplaced if response belongs to another history, or begins one.
@@ -78,7 +99,7 @@ func (h *history) recordEvents(response etcd.WatchResponse) error {
 		if string(event.Kv.Key) != clusterKey {
 			continue
 		}
-		if event.Type == mvccpb.Event_DELETE || decodeIdentity(response.Header, event.Kv) != expected {
+		if event.Type == mvccpb.Event_DELETE || decodeIdentity(response.Header, event.Kv) != expected || !h.acceptPromotions(event.Kv) {
 			return ErrReplaced
 		}
 		h.recordClusterEntry(event.Kv)

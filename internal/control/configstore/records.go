@@ -55,7 +55,7 @@ func hasValue(response *etcd.GetResponse, expected string) bool {
 
 func encodeClusterConfig(state *cluster.State) string {
 	return marshalMessage(&pb.ClusterConfig{FormatVersion: uint32(state.FormatVersion), Id: state.ClusterID,
-		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation, GenerationId: state.GenerationID,
+		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation, GenerationId: state.GenerationID, Promotions: state.Promotions,
 		IsFinalizationHeld: state.Upgrade.IsHeld, MigratedEpochSum: state.Upgrade.MigratedEpochSum}) + state.Unknown
 }
 
@@ -76,13 +76,13 @@ func appendRange(buffer []byte, r *cluster.Range) []byte {
 }
 
 func encodeJournal(j *cluster.Journal) string {
-	return marshalMessage(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group,
+	return marshalMessage(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group, NonVoters: uint32(j.NonVoters),
 		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining, Location: string(j.Location)}) + j.Unknown
 }
 
 func encodeReplica(r *cluster.Replica) string {
 	return marshalMessage(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
-		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining,
+		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, IsExcluded: r.IsExcluded, Draining: r.Draining,
 		Location: string(r.Location), StartToken: r.StartToken, SavedStartToken: r.SavedStartToken, HasNewAddress: r.HasNewAddress}) + r.Unknown
 }
 
@@ -209,7 +209,7 @@ func applyClusterConfig(state *cluster.State, entry *mvccpb.KeyValue) error {
 	if err := config.UnmarshalVT(entry.Value); err != nil {
 		return err
 	}
-	state.FormatVersion = cluster.FormatVersion(config.FormatVersion)
+	state.FormatVersion, state.Promotions = cluster.FormatVersion(config.FormatVersion), config.Promotions
 	state.Upgrade = cluster.Upgrade{IsHeld: config.IsFinalizationHeld, MigratedEpochSum: config.MigratedEpochSum}
 	state.Unknown = config.GetUnknownFields()
 	state.HasRecordRevisions = entry.ModRevision != 0
@@ -283,7 +283,7 @@ func applyJournal(state *cluster.State, suffix string, entry *mvccpb.KeyValue, i
 	state.Journals[id] = &cluster.Journal{ID: id, Revision: entry.ModRevision, CreateRevision: entry.CreateRevision,
 		FlushRevision: previous.FlushRevision, Node: record.Node, Address: record.Address, Group: record.Group,
 		State: cluster.JournalState(record.State), End: record.End, Location: cluster.Location(record.Location),
-		Draining: record.Draining, Unknown: record.GetUnknownFields()}
+		NonVoters: cluster.MemberSet(record.NonVoters), Draining: record.Draining, Unknown: record.GetUnknownFields()}
 	return nil
 }
 
@@ -296,8 +296,8 @@ func applyReplica(state *cluster.State, entry *mvccpb.KeyValue) error {
 	state.Replicas[id] = &cluster.Replica{ID: id, Revision: entry.ModRevision, GroupSize: int(record.GroupSize),
 		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining,
 		Location: cluster.Location(record.Location), StartToken: record.StartToken, SavedStartToken: record.SavedStartToken,
-		HasNewAddress: record.HasNewAddress,
-		Unknown:       record.GetUnknownFields()}
+		HasNewAddress: record.HasNewAddress, IsExcluded: record.IsExcluded,
+		Unknown: record.GetUnknownFields()}
 	return nil
 }
 

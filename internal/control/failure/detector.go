@@ -95,7 +95,7 @@ func (d *Detector) applyState(state *cluster.State) {
 	for _, journal := range state.ListOpenJournals() {
 		n := previousNodes[journal.ID]
 		if n == nil {
-			n = &node{majority: cluster.Majority(len(state.ListMembers(journal.Group)))}
+			n = &node{majority: cluster.Majority(len(state.ListVoters(journal)))}
 		}
 		n.journal, n.domain = journal, getDomain(journal)
 		d.nodes = append(d.nodes, n)
@@ -120,7 +120,7 @@ func (d *Detector) assignGroups() {
 		if g == nil {
 			g = cmp.Or(previous[name], &group{})
 			g.nodes = nil
-			g.setMembers(d.time, d.state.ListMembers(name))
+			g.setMembers(d.time, d.state.ListIncludedMembers(name))
 			d.groups[name] = g
 		}
 		g.nodes = append(g.nodes, n)

@@ -55,9 +55,9 @@ func (m *member) applyReport(now time.Time, report *pb.WatchWritersResponse) (la
 	return lag
 }
 
-// setMembers keeps the reports unless the number of replicas has changed.
+// setMembers keeps the reports unless the replicas have changed.
 func (g *group) setMembers(now time.Time, replicas []*cluster.Replica) {
-	if len(replicas) == len(g.members) {
+	if slices.EqualFunc(replicas, g.members, func(replica *cluster.Replica, m member) bool { return replica.ID == m.id }) {
 		return
 	}
 	g.members = nil

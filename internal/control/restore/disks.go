@@ -7,10 +7,12 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
-// listNeededReplicas returns the replicas in order, without those of drained groups.
+// listNeededReplicas returns the replicas in order, without the excluded ones and those of drained groups.
 func listNeededReplicas(state *cluster.State) []*cluster.Replica {
-	isDrained := func(replica *cluster.Replica) bool { return state.IsGroupDrained(replica.ID.Group) }
-	return slices.DeleteFunc(state.ListReplicas(), isDrained)
+	isUnneeded := func(replica *cluster.Replica) bool {
+		return replica.IsExcluded || state.IsGroupDrained(replica.ID.Group)
+	}
+	return slices.DeleteFunc(state.ListReplicas(), isUnneeded)
 }
 
 func describeSilentReplica(replica *cluster.Replica) string {
@@ -20,6 +22,24 @@ func describeSilentReplica(replica *cluster.Replica) string {
 
 func describeLostGroup(group string, state *cluster.State) string {
 	return fmt.Sprintf("a majority of journal group %s lost its disks, with the writes that were not flushed at revision %d", group, state.Revision)
+}
+
+// describeLostGroups returns a risk for each group in which isLost accepts a majority of the voters of a present or a later journal.
+func describeLostGroups(state *cluster.State, isLost func(*cluster.Replica) bool) (risks []string) {
+	journals := state.ListJournals()
+	for _, replica := range listNeededReplicas(state) {
+		journals = append(journals, &cluster.Journal{Group: replica.ID.Group, NonVoters: state.GetExcludedMembers(replica.ID.Group)})
+	}
+	for _, journal := range journals {
+		voters := state.ListVoters(journal)
+		voterCount := len(voters)
+		risk := describeLostGroup(journal.Group, state)
+		keptCount := len(slices.DeleteFunc(voters, isLost))
+		if voterCount-keptCount >= cluster.Majority(voterCount) && !slices.Contains(risks, risk) {
+			risks = append(risks, risk)
+		}
+	}
+	return risks
 }
 
 // isRegisteredAs reports whether the disk is the one that record names. record may be nil.
@@ -89,9 +109,12 @@ func (p *planner) planReplicas() {
 	for id, record := range p.base.Replicas {
 		if keepsDrainedGroups && p.base.IsGroupDrained(id.Group) {
 			p.next.Replicas[id] = record // No server contacts it.
+		} else if record.IsExcluded && hasAnswered[id.Group] {
+			// The restore has not inspected its disk, so only an empty one can return.
+			p.next.Replicas[id] = &cluster.Replica{ID: id, GroupSize: record.GroupSize, Location: record.Location, IsExcluded: true, Rebuilding: true}
 		}
 	}
-	lostCounts := map[string]int{}
+	isLost := map[cluster.ReplicaID]bool{}
 	for _, before := range listNeededReplicas(p.base) {
 		record, found := *before, p.disks[before.ID]
 		switch {
@@ -117,14 +140,9 @@ func (p *planner) planReplicas() {
 		if hasAnswered[record.ID.Group] {
 			p.next.Replicas[record.ID] = &record
 		}
-		if found == nil || !record.Rebuilding {
-			continue
-		}
-		lostCounts[record.ID.Group]++
-		if lostCounts[record.ID.Group] == cluster.Majority(record.GroupSize) {
-			p.addRisk("%s", describeLostGroup(record.ID.Group, p.base))
-		}
+		isLost[record.ID] = found != nil && record.Rebuilding
 	}
+	p.risks = append(p.risks, describeLostGroups(p.base, func(replica *cluster.Replica) bool { return isLost[replica.ID] })...)
 	for _, data := range p.journals {
 		if p.base.ListMembers(data.group) == nil {
 			p.addRisk("journal group %s holds data, but some of its replicas are unknown: name them with --replica", data.group)

@@ -53,7 +53,7 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 		journals: map[cluster.JournalID]*journalData{}, next: cluster.NewState(base.ClusterID, len(base.Ranges))}
 	p.next.Generation, p.next.Settings = generation, base.Settings
 	p.next.Unknown, p.next.UnknownKeys = base.Unknown, base.UnknownKeys
-	p.next.Snapshots = base.Snapshots
+	p.next.Snapshots, p.next.Promotions = base.Snapshots, base.Promotions
 	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: cluster.RestoreNodeName, State: cluster.Sealed}
 	p.mergeDisks()
 	p.checkOwners()

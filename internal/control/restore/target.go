@@ -38,7 +38,6 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
 	replicas := listNeededReplicas(current)
 	risks := r.describeMissingGeneration(current)
-	rebuildingCounts := map[string]int{}
 	runningCount := 0
 	for _, replica := range replicas {
 		isRunning := groups.IsRunning(ctx, current, replica.ID)
@@ -49,14 +48,8 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 		if !isRunning {
 			risks = append(risks, describeSilentReplica(replica)+"; if it cannot start, stop the other replicas")
 		}
-		if !replica.Rebuilding {
-			continue
-		}
-		rebuildingCounts[replica.ID.Group]++
-		if rebuildingCounts[replica.ID.Group] == cluster.Majority(replica.GroupSize) {
-			risks = append(risks, describeLostGroup(replica.ID.Group, current))
-		}
 	}
+	risks = append(risks, describeLostGroups(current, func(replica *cluster.Replica) bool { return replica.Rebuilding })...)
 	if runningCount == 0 {
 		return nil // Replicas that refuse the config store answer only once the restore has begun.
 	}

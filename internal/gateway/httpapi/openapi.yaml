@@ -1211,7 +1211,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, finalization_held, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories, events]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, finalization_held, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, voters, tolerances, quarantines, pins, problems, advisories, events]
       properties:
         healthy: {type: boolean, description: There is no problem and no node is down.}
         ready: {type: boolean, description: Every range is serving.}
@@ -1231,6 +1231,8 @@ components:
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
         coordinators: {type: array, items: {$ref: '#/components/schemas/Coordinator'}}
         down_coordinators: {type: array, items: {type: string}}
+        voters: {type: array, items: {$ref: '#/components/schemas/Voter'}, description: "The voting members of the config store, by etcd's own list."}
+        tolerances: {type: array, items: {$ref: '#/components/schemas/Tolerance'}, description: What each kind of failure would do now. It is empty if the status is stale.}
         events: {type: array, items: {$ref: '#/components/schemas/ClusterEvent'}, description: 'The latest 200, oldest first.'}
         quarantines: {type: array, items: {$ref: '#/components/schemas/Quarantine'}}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
@@ -1239,6 +1241,23 @@ components:
           type: array
           description: Weaknesses of the cluster's layout. They do not affect healthy.
           items: {$ref: '#/components/schemas/Problem'}
+    Voter:
+      type: object
+      additionalProperties: false
+      required: [name, endpoint, location, state]
+      properties:
+        name: {type: string}
+        endpoint: {type: string}
+        location: {type: string}
+        state: {type: string, enum: [running, waiting, unreachable]}
+    Tolerance:
+      type: object
+      additionalProperties: false
+      required: [failure, outcome, reason]
+      properties:
+        failure: {type: string, enum: [machine, site, site_and_machine]}
+        outcome: {type: string, enum: [continues, needs_operator, loses_data]}
+        reason: {type: string}
     RangeCounts:
       type: object
       additionalProperties: false
@@ -1297,7 +1316,7 @@ components:
     Replica:
       type: object
       additionalProperties: false
-      required: [group, address, location, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count, version, commit, max_format_version]
+      required: [group, address, location, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count, excluded, version, commit, max_format_version]
       properties:
         group: {type: string}
         address: {type: string}
@@ -1310,6 +1329,7 @@ components:
         quota_bytes: {type: integer, format: int64}
         segment_count: {type: integer, format: int64}
         missing_record_count: {type: integer, format: int64}
+        excluded: {type: boolean, description: 'A promotion has excluded the replica, which has not caught up since.'}
         abstaining_journal_count: {type: integer, format: int64}
         version: {type: string}
         commit: {type: string}

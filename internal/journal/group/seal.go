@@ -18,7 +18,8 @@ const sealStepTimeout = 3 * time.Second
 // as sealing.
 func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster.Journal) (uint64, error) {
 	var seal protocol.Seal
-	members := state.ListMembers(journal.Group)
+	members := state.ListIncludedVoters(journal)
+	excludedCount := len(state.ListVoters(journal)) - len(members)
 	makeSealRequest := func(replica cluster.ReplicaID) *pb.SealRequest {
 		return &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision,
 			Replica: replica.String(), Target: protocol.MakeTarget(state, replica)}
@@ -28,7 +29,7 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		if !isFinal && slices.ContainsFunc(replies, (*pb.SealResponse).GetAttested) {
 			return protocol.ErrNoSealQuorum
 		}
-		seal, err = protocol.DecideSeal(replies)
+		seal, err = protocol.DecideSealWithout(excludedCount, replies)
 		return err
 	})
 	if err != nil || len(seal.Tail) == 0 {

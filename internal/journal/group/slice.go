@@ -102,7 +102,7 @@ func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*
 	var healthy, suspected []*cluster.Replica
 	for offset := range members {
 		member := members[(int(index)+offset)%len(members)]
-		if member.Rebuilding || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty {
+		if member.Rebuilding || member.IsExcluded || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty {
 			suspected = append(suspected, member)
 		} else {
 			healthy = append(healthy, member)

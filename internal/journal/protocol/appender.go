@@ -146,8 +146,8 @@ func (a *Appender) cut(closesSegment bool) {
 
 // Connect returns the first requests for a new connection to a member, and the
 // records that must follow them. It sets open.Commit.
-func (a *Appender) Connect(open *pb.AppendRequest_Open) (requests []*pb.AppendRequest, records []*record.Draft) {
-	a.Reset(int(open.Member))
+func (a *Appender) Connect(member int, open *pb.AppendRequest_Open) (requests []*pb.AppendRequest, records []*record.Draft) {
+	a.Reset(member)
 	open.Commit = a.commit
 	for _, sent := range a.uncommitted {
 		records = append(records, sent.record)

@@ -100,7 +100,7 @@ func TestReconnectDiscardsAcknowledgementsNamesTheCommitIndexAndResendsTheRest(t
 	a.write("second")
 	a.respond(&pb.AppendResponse{Durable: 1}, 0, 1)
 	a.respond(&pb.AppendResponse{Durable: 2}, 0)
-	requests, drafts := a.Connect(&pb.AppendRequest_Open{Member: 0})
+	requests, drafts := a.Connect(0, &pb.AppendRequest_Open{Member: 0})
 	for _, draft := range drafts {
 		requests = append(requests, &pb.AppendRequest{Record: draft.Encode()})
 	}

@@ -25,7 +25,11 @@ type Seal struct {
 // replicas, indexed by member, with nil for no reply. The end includes every
 // acknowledged record, because the replies include a replica that acknowledged
 // it and has not forgotten it: the voters intersect every majority, or every member has replied.
-func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
+func DecideSeal(replies []*pb.SealResponse) (Seal, error) { return DecideSealWithout(0, replies) }
+
+// DecideSealWithout is DecideSeal for a journal that has excludedCount further voters, which replies omits.
+// They still count in the majorities that the replies must intersect, but not in the one that stores the result.
+func DecideSealWithout(excludedCount int, replies []*pb.SealResponse) (Seal, error) {
 	var replyCount, voterCount, lostCount int
 	var seal Seal
 	records, copyCounts := map[uint64]*pb.Record{}, map[uint64]int{}
@@ -45,13 +49,13 @@ func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 			copyCounts[record.Sequence]++
 		}
 	}
-	majority := cluster.Majority(len(replies))
-	if lostCount >= majority {
+	memberCount, majority := len(replies)+excludedCount, cluster.Majority(len(replies))
+	if lostCount >= cluster.Majority(memberCount) {
 		return Seal{}, ErrPossibleLoss
 	}
-	if replyCount < majority || (voterCount < cluster.IntersectingQuorum(len(replies)) && replyCount < len(replies)) {
+	if replyCount < majority || (voterCount < cluster.IntersectingQuorum(memberCount) && replyCount < memberCount) {
 		return Seal{}, fmt.Errorf("%w: %d of %d replicas replied, and %d of them abstain after a restart",
-			ErrNoSealQuorum, replyCount, len(replies), replyCount-voterCount)
+			ErrNoSealQuorum, replyCount, memberCount, replyCount-voterCount)
 	}
 	for ; records[seal.End+1] != nil; seal.End++ {
 		if copyCounts[seal.End+1] < majority {

@@ -48,19 +48,36 @@ func ClassifyWriters(reports []*pb.WatchWritersResponse) map[cluster.JournalID]W
 // current reports of all groups.
 func ClassifyAllWriters(state *cluster.State, reports map[cluster.ReplicaID]*pb.WatchWritersResponse) map[cluster.JournalID]WriterStatus {
 	statuses := map[cluster.JournalID]WriterStatus{}
-	for id := range state.Replicas {
-		if id.Member != 0 {
+	type voterSet struct {
+		group     string
+		nonVoters cluster.MemberSet
+	}
+	statusesByVoters := map[voterSet]map[cluster.JournalID]WriterStatus{}
+	for id, journal := range state.Journals {
+		if journal.State != cluster.Open {
 			continue
 		}
-		var groupReports []*pb.WatchWritersResponse
-		for _, member := range state.ListMembers(id.Group) {
-			groupReports = append(groupReports, reports[member.ID])
-		}
-		for journal, status := range ClassifyWriters(groupReports) {
-			if state.IsOpen(journal) {
-				statuses[journal] = status
+		key := voterSet{journal.Group, journal.NonVoters}
+		if statusesByVoters[key] == nil {
+			var voterReports []*pb.WatchWritersResponse
+			for _, voter := range state.ListVoters(journal) {
+				voterReports = append(voterReports, reports[voter.ID])
 			}
+			statusesByVoters[key] = ClassifyWriters(voterReports)
+		}
+		if status := statusesByVoters[key][id]; status != Undecided {
+			statuses[id] = status
 		}
 	}
 	return statuses
+}
+
+// FindJournalStatus returns nil if report is nil or does not list the journal.
+func FindJournalStatus(report *pb.ReplicaStatus, id cluster.JournalID) *pb.ReplicaJournalStatus {
+	for _, journal := range report.GetJournals() {
+		if cluster.JournalID(journal.Journal) == id {
+			return journal
+		}
+	}
+	return nil
 }

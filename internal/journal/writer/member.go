@@ -113,7 +113,7 @@ func (w *Writer) runSession(index int) (wasConnected bool) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	journal, state := w.config.Journal, w.config.GetState()
-	replica := state.ListMembers(journal.Group)[index]
+	replica := state.ListVoters(journal)[index]
 	conn, err := w.config.Network.DialAppends(ctx, replica.Address)
 	if err != nil {
 		return false
@@ -122,8 +122,8 @@ func (w *Writer) runSession(index int) (wasConnected bool) {
 	target := protocol.MakeTarget(state, replica.ID)
 	target.StartToken = max(target.StartToken, w.members[index].startToken)
 	w.members[index] = member{conn: conn, diskID: replica.DiskID, startToken: target.StartToken, unrecorded: replica}
-	requests, uncommitted := w.appender.Connect(&pb.AppendRequest_Open{
-		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
+	requests, uncommitted := w.appender.Connect(index, &pb.AppendRequest_Open{
+		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(replica.ID.Member),
 		Target: target,
 	})
 	for _, request := range requests {
@@ -139,7 +139,7 @@ func (w *Writer) runSession(index int) (wasConnected bool) {
 		if response.Sealed {
 			return errSealed
 		}
-		w.receive(index, response)
+		w.receive(index, replica.ID.Member, response)
 		return nil
 	})
 	if errors.Is(err, errSealed) {
@@ -152,11 +152,11 @@ func (w *Writer) runSession(index int) (wasConnected bool) {
 	defer w.mutex.Unlock()
 	w.members[index].conn = nil
 	w.appender.Reset(index)
-	w.echoer.RecordTime(w.config.Scheduler.Now(), index, 0)
+	w.echoer.RecordTime(w.config.Scheduler.Now(), replica.ID.Member, 0)
 	return true
 }
 
-func (w *Writer) receive(index int, response *pb.AppendResponse) {
+func (w *Writer) receive(index, groupIndex int, response *pb.AppendResponse) {
 	w.mutex.Lock()
 	w.members[index].silentTicks = 0
 	w.members[index].startToken = max(w.members[index].startToken, response.StartToken)
@@ -165,7 +165,7 @@ func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.members[index].typicalRate = response.TypicalBytesPerSecond
 	now := w.config.Scheduler.Now()
 	w.commits.responseTimes[index] = now
-	w.echoer.RecordTime(now, index, response.Time)
+	w.echoer.RecordTime(now, groupIndex, response.Time)
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
 	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
 	w.completions.add(w.dueCompletions...)
@@ -199,7 +199,7 @@ func (w *Writer) recordUsage(m *member, usage *pb.JournalUsage) {
 // closeObsoleteConnections ends the sessions of silent and of superseded disks. It
 // runs at each tick, and requires the mutex.
 func (w *Writer) closeObsoleteConnections() {
-	for index, registered := range w.config.GetState().ListMembers(w.config.Journal.Group) {
+	for index, registered := range w.config.GetState().ListVoters(w.config.Journal) {
 		m := &w.members[index]
 		m.silentTicks++ // Counting ticks discounts a pause of this process.
 		isSilent := time.Duration(m.silentTicks)*protocol.HeartbeatInterval > protocol.ReplicaTimeout

@@ -57,7 +57,7 @@ type Writer struct {
 	mutex    sync.Mutex
 	appender *protocol.Appender
 	echoer   *protocol.Echoer
-	members  []member
+	members  []member // One for each voter of the journal. Only echoer takes the index in the group.
 	commits  commitMeter
 	// dueCompletions is reused by each response.
 	dueCompletions []func()
@@ -71,11 +71,11 @@ type Writer struct {
 
 // Start connects to the replicas, until ctx ends.
 func Start(ctx context.Context, config Config) *Writer {
-	groupSize := len(config.GetState().ListMembers(config.Journal.Group))
-	w := &Writer{config: config, ctx: ctx, members: make([]member, groupSize), echoer: protocol.NewEchoer(groupSize)}
-	w.appender = protocol.NewAppender(groupSize, cmp.Or(config.MaxSegmentBytes, protocol.MaxSegmentBytes),
+	voters := config.GetState().ListVoters(config.Journal)
+	w := &Writer{config: config, ctx: ctx, members: make([]member, len(voters)), echoer: protocol.NewEchoer(voters[0].GroupSize)}
+	w.appender = protocol.NewAppender(len(voters), cmp.Or(config.MaxSegmentBytes, protocol.MaxSegmentBytes),
 		protocol.Output{SendRecord: w.queueRecord, SendHeartbeat: w.sendHeartbeat, StartInterval: w.startInterval})
-	w.commits.responseTimes = slices.Repeat([]time.Time{config.Scheduler.Now()}, groupSize)
+	w.commits.responseTimes = slices.Repeat([]time.Time{config.Scheduler.Now()}, len(voters))
 	w.outbox = workQueue[outgoingRecord]{scheduler: config.Scheduler, process: sendRecords}
 	w.completions = workQueue[func()]{scheduler: config.Scheduler, process: w.runCompletions}
 	w.mutex.Lock()

@@ -42,6 +42,10 @@ type isolationGuard struct {
 }
 
 func (g *isolationGuard) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/v1/status" { // The last node of a site that has lost the other must still report that.
+		g.next.ServeHTTP(writer, request)
+		return
+	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	timer := time.AfterFunc(isolationCheckInterval, func() {

@@ -60,6 +60,7 @@ type Environment struct {
 
 	listener     net.Listener
 	metrics      *prometheus.Registry
+	statusMux    *http.ServeMux
 	checkHealth  func(context.Context) error // It may be nil.
 	isReady      atomic.Bool
 	isStopping   atomic.Bool
@@ -67,7 +68,7 @@ type Environment struct {
 }
 
 // SetReady declares that the role has registered all of its handlers. Until
-// then, /healthz and unknown paths answer 503.
+// then, /healthz and unknown paths other than the status answer 503.
 func (e *Environment) SetReady() {
 	e.isReady.Store(true)
 	slog.Info("ready", "address", e.Address)
@@ -106,6 +107,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	env.Dialer.BindCluster(env.Config.ClusterID)
 	env.Audit = audit.NewLog(env.Address)
 	env.registerOperationalHandlers()
+	env.statusMux = env.newStatusMux()
 
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()
@@ -139,6 +141,9 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 }
 
 func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
+	if e.serveOwnStatus(writer, request) {
+		return
+	}
 	isHealthCheck := request.URL.Path == "/healthz" || request.URL.Path == influxHealthPath
 	if !e.isReady.Load() {
 		if _, pattern := e.Mux.Handler(request); pattern == "" || isHealthCheck {

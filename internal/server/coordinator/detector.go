@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -122,7 +123,7 @@ func (d *detector) countHealthyMembers(state *cluster.State, group string) (memb
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for id, replica := range state.Replicas {
-		if id.Group == group && d.reports[id] != nil && !replica.Rebuilding {
+		if id.Group == group && d.reports[id] != nil && !replica.Rebuilding && !replica.IsExcluded {
 			memberCount++
 		}
 	}
@@ -141,7 +142,7 @@ func (d *detector) listUnreachableGroups(state *cluster.State) map[string]bool {
 	}
 	isUnreachable := map[string]bool{}
 	for id, replica := range state.Replicas {
-		isUnreachable[id.Group] = reportCounts[id.Group] < cluster.Majority(replica.GroupSize)
+		isUnreachable[id.Group] = reportCounts[id.Group] < cluster.Majority(cmp.Or(len(state.ListIncludedMembers(id.Group)), replica.GroupSize))
 	}
 	return isUnreachable
 }

@@ -132,8 +132,22 @@ func logSeal(state *cluster.State, journal *cluster.Journal, reason string) {
 	}
 }
 
+// sealJournalsWithoutQuorum ends the journals that a promotion has left without a majority. Their nodes are not at fault, and open new ones.
+func (s *sealer) sealJournalsWithoutQuorum(ctx context.Context) {
+	for {
+		state, err := s.store.WaitUntil(ctx, func(state *cluster.State) bool { return len(state.ListJournalsWithoutQuorum()) > 0 })
+		if err != nil {
+			return
+		}
+		ids := state.ListJournalsWithoutQuorum()
+		slog.Warn("sealing the journals that need excluded replicas", "journals", len(ids))
+		_, _ = s.store.Update(ctx, cluster.BeginSeal(ids...)) // It fails only when ctx ends.
+	}
+}
+
 // run finishes every seal that any coordinator has begun.
 func (s *sealer) run(ctx context.Context) {
+	s.scheduler.Go(func() { s.sealJournalsWithoutQuorum(ctx) })
 	var started []cluster.JournalID
 	s.store.Follow(ctx, func(state *cluster.State) {
 		sealing := listSealingJournals(state)

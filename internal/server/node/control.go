@@ -113,7 +113,7 @@ func (n *Node) ChangeGroup(_ context.Context, request *pb.ChangeGroupRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if n.config.JournalGroup != "" {
+	if n.config.JournalGroup != "" && n.config.JournalGroup != request.Group {
 		return nil, series.Errorf(series.CodeInvalid,
 			"node %s was started with --journal-group %s", n.config.Name, n.config.JournalGroup)
 	}

@@ -12,10 +12,10 @@ import (
 // presenceRetryDelay is shorter than the time for which a replica counts a closed connection as an exit.
 const presenceRetryDelay = 200 * time.Millisecond
 
-// holdPresence keeps a presence connection to one member of the journal's group.
+// holdPresence keeps a presence connection to one voter of the journal.
 func (n *Node) holdPresence(ctx context.Context, journal *cluster.Journal, member int) {
 	for ctx.Err() == nil {
-		address := n.configStore.Snapshot().ListMembers(journal.Group)[member].Address
+		address := n.configStore.Snapshot().ListVoters(journal)[member].Address
 		err := n.network.HoldPresence(ctx, address, journal.ID)
 		if errors.Is(err, errors.ErrUnsupported) {
 			slog.Info("a replica will notice a crash of this node only after its memory is unmapped",

@@ -104,11 +104,11 @@ func (d *detector) watch() (*pb.WatchWritersResponse, <-chan struct{}) {
 }
 
 // update publishes a failure or an urgent measurement at once, and any other report as a heartbeat.
-func (d *detector) update(getState func() *cluster.State, group string) {
+func (d *detector) update(getState func() *cluster.State, replica cluster.ReplicaID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.scheduler.Now()
-	d.applyState(getState(), group)
+	d.applyState(getState(), replica)
 	report := d.liveness.Report(now, d.open)
 	isUrgent := slices.ContainsFunc(report.Lags, protocol.IsUrgent) || slices.ContainsFunc(d.report.Lags, protocol.IsUrgent)
 	if isUrgent || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
@@ -121,7 +121,7 @@ func (d *detector) update(getState func() *cluster.State, group string) {
 }
 
 // applyState requires the mutex.
-func (d *detector) applyState(state *cluster.State, group string) {
+func (d *detector) applyState(state *cluster.State, replica cluster.ReplicaID) {
 	if state == d.state {
 		return
 	}
@@ -130,7 +130,7 @@ func (d *detector) applyState(state *cluster.State, group string) {
 	}
 	d.state, d.open = state, nil
 	for _, journal := range state.ListOpenJournals() {
-		if journal.Group == group {
+		if journal.Group == replica.Group && !journal.NonVoters.Contains(replica.Member) {
 			d.open = append(d.open, journal.ID)
 		}
 	}
@@ -170,5 +170,5 @@ func (r *Replica) runDetector(ctx context.Context) {
 }
 
 func (r *Replica) reportLiveness() {
-	r.detector.update(r.configStore.Snapshot, r.config.ID.Group)
+	r.detector.update(r.configStore.Snapshot, r.config.ID)
 }

@@ -35,6 +35,9 @@ func (r *Replica) repair(ctx context.Context) {
 			slog.Debug("repair failed", "peer", peer.ID, "error", err)
 		}
 	}
+	if state.Replicas[r.config.ID].IsExcluded {
+		r.endExclusion(ctx)
+	}
 	if state.Replicas[r.config.ID].Rebuilding && r.store.IsCaughtUp() {
 		if err := r.recordRebuild(state); err != nil {
 			r.logFailure("record the end of the rebuild", store.WrapWriteError(err))
@@ -45,6 +48,18 @@ func (r *Replica) repair(ctx context.Context) {
 		if _, err := r.configStore.Update(ctx, cluster.FinishRebuild(r.config.ID, r.diskID)); err == nil {
 			slog.Info("rebuilt the disk from the peers")
 		}
+	}
+}
+
+// endExclusion makes the replica a voter of new journals again, once it has the records of the sealed ones.
+func (r *Replica) endExclusion(ctx context.Context) {
+	if len(r.store.ListRepairs()) > 0 {
+		return
+	}
+	ctx, cancel := r.scheduler.WithTimeout(ctx, repairIdleTimeout)
+	defer cancel()
+	if _, err := r.configStore.Update(ctx, cluster.SetExcluded(false, r.config.ID)); err == nil {
+		slog.Info("caught up after a promotion, and votes in new journals again")
 	}
 }
 
