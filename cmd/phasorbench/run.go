@@ -36,6 +36,7 @@ type runCommand struct {
 	CPUProfile string        `placeholder:"FILE" help:"Write a CPU profile of the generator and its clients to this file."`
 	Scale      float64       `default:"1" help:"Multiply the numbers of nodes, ranges, streams, collectors and queries, and the journal sizes."`
 
+	PeerPython    string `placeholder:"FILE" help:"Also time the workload's fleet reads with PyArrow on Parquet, in this Python interpreter."`
 	FramesPerCall uint16 `placeholder:"N" help:"Replace the number of frames in each call, for every group."`
 
 	Episodes uint16    `group:"Episodes" xor:"episodes" placeholder:"N" help:"The number of episodes to draw. The default fills the duration."`
@@ -69,7 +70,7 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	options := bench.Options{URL: c.URL, Secure: c.Secure, EtcdEndpoints: c.Etcd, Victims: c.Victim, Seed: c.Seed, Start: c.Start}
+	options := bench.Options{URL: c.URL, Secure: c.Secure, EtcdEndpoints: c.Etcd, Victims: c.Victim, Seed: c.Seed, Start: c.Start, PeerPython: c.PeerPython}
 	if options.Client.TLS, options.Client.Token, err = c.Credentials.Load(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/test/bench/fleetreads"
 	"github.com/phasordb/phasordb/test/bench/monitor"
 	"github.com/phasordb/phasordb/test/bench/s3proxy"
+	"github.com/phasordb/phasordb/test/bench/workload"
 )
 
 // restartSettleTime lets the flushes that follow a restart finish.
@@ -22,7 +24,7 @@ const restartSettleTime = 1500 * time.Millisecond
 // FleetReadReport describes one execution of a query of workload.Reads.
 type FleetReadReport struct {
 	Name string `json:"name"`
-	// State is "cold", "repeated" or "loaded". The counters of the last include the load.
+	// State is "cold", "repeated", "loaded" or "peer". The counters of "loaded" include the load, and "peer" has only a duration.
 	State          string  `json:"state"`
 	StreamCount    int     `json:"stream_count"`
 	DurationMs     float64 `json:"duration_ms"`
@@ -64,6 +66,16 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) error {
 				r.recordError(r.measureRead(ctx, query, "cold"))
 			}
 			r.recordError(r.measureRead(ctx, query, "repeated"))
+		}
+	}
+	for index := 0; index < len(reads.Histories) && r.options.PeerPython != ""; index++ {
+		profile := cmp.Or(r.workload.Cluster.S3, new(workload.S3Profile))
+		results, err := histories[reads.Histories[index].Name].RunPeer(ctx, r.options.PeerPython, r.options.DataDirectory, *profile, r.fleetReads)
+		if err != nil {
+			return err
+		}
+		for _, result := range results {
+			r.report.FleetReads = append(r.report.FleetReads, FleetReadReport{Name: result.Name, State: "peer", DurationMs: result.DurationMs})
 		}
 	}
 	return nil

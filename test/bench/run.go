@@ -68,6 +68,8 @@ type Options struct {
 	Schedule *faultplan.Schedule
 	// Start, if not zero, is the time at which the load and the schedule start.
 	Start time.Time
+	// PeerPython, if not empty, is an interpreter with PyArrow, which then answers workload.Reads too.
+	PeerPython string
 	// CPUProfile, if not nil, receives a profile of this process during the load.
 	CPUProfile io.Writer
 }

@@ -94,7 +94,10 @@ func (q *Query) checkPoints(index int, actual series.Points) bool {
 }
 
 func (q *Query) checkSags(index int, actual []series.Excursion) bool {
-	var expected []series.Excursion
+	return slices.Equal(actual, q.listSags(index))
+}
+
+func (q *Query) listSags(index int) (expected []series.Excursion) {
 	for period := range q.endFrame/countFrames(q.history.SagPeriod) + 1 {
 		start, isSeen := q.history.findSag(index, period)
 		if first, end := max(start, q.firstFrame), min(start+sagFrameCount, q.endFrame); isSeen && first < end {
@@ -102,7 +105,7 @@ func (q *Query) checkSags(index int, actual []series.Excursion) bool {
 			expected = append(expected, series.Excursion{First: getTime(first), Last: getTime(end - 1), Count: uint64(end - first), Extreme: extreme})
 		}
 	}
-	return slices.Equal(actual, expected)
+	return expected
 }
 
 func (q *Query) checkLatest(index int, actual *series.Point) bool {
