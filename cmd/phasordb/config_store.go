@@ -3,7 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
@@ -42,4 +46,29 @@ func (f *configStoreFlags) withStore(ctx context.Context, use func(*configstore.
 		return fmt.Errorf("reach the config store at %v (check --etcd and --tls-dir): %w", f.Etcd, err)
 	}
 	return use(store)
+}
+
+// withEtcdClient is withStore for the commands that change etcd's membership.
+func (f *configStoreFlags) withEtcdClient(ctx context.Context, use func(context.Context, *clientv3.Client) error) error {
+	identity, err := security.LoadEtcdIdentity(f.EtcdTLSDir, f.TLSDir)
+	if err != nil {
+		return err
+	}
+	return f.withStore(ctx, func(store *configstore.Store) error {
+		probeContext, cancelProbe := context.WithTimeout(ctx, configStoreTimeout/5)
+		defer cancelProbe()
+		reports := store.ProbeMembers(probeContext)
+		index := slices.IndexFunc(reports, func(report configstore.MemberReport) bool { return report.ReadError == nil })
+		if index < 0 {
+			return fmt.Errorf("read through %s: %w", reports[0].Endpoint, reports[0].ReadError)
+		}
+		ctx, cancel := context.WithTimeout(ctx, 3*configStoreTimeout)
+		defer cancel()
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{reports[index].Endpoint}, TLS: identity.NewMutualConfig(), Logger: zap.NewNop()})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return use(ctx, client)
+	})
 }

@@ -40,7 +40,8 @@ type commands struct {
 	Certs      certsCommand      `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
 	Token      tokenCommand      `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
 	Drain      drainCommand      `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
-	Readmit    readmitCommand    `cmd:"" group:"Operations" help:"End the exclusion or the probation of a host."`
+	Remove     removeCommand     `cmd:"" group:"Operations" help:"Take a coordinator out of the voters of the config store."`
+	Readmit    readmitCommand    `cmd:"" group:"Operations" help:"End the exclusion or the probation of a host, or let a removed coordinator join again."`
 	Forget     forgetCommand     `cmd:"" group:"Operations" help:"Stop reporting a node or a coordinator that was removed permanently."`
 	Finalize   finalizeCommand   `cmd:"" group:"Operations" help:"Complete a rolling upgrade. After that, no rollback is possible."`
 	Backup     backupCommand     `cmd:"" group:"Operations" help:"Save the config store to a file."`

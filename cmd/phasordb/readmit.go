@@ -6,17 +6,24 @@ import (
 	"slices"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/process/etcdmember"
 )
 
 type readmitCommand struct {
 	configStoreFlags
-	Host    cluster.Location `required:"" placeholder:"LOCATION" help:"A host that 'phasordb status' lists as quarantined."`
-	Timeout time.Duration    `default:"30s" help:"How long to wait until its nodes own ranges."`
+	Host        cluster.Location `xor:"target" required:"" placeholder:"LOCATION" help:"A host that 'phasordb status' lists as quarantined."`
+	Coordinator string           `xor:"target" required:"" placeholder:"NAME" help:"The --name of a removed coordinator."`
+	Timeout     time.Duration    `default:"30s" help:"How long to wait until its nodes own ranges."`
 }
 
 func (c *readmitCommand) Run(ctx context.Context) error {
+	if c.Coordinator != "" {
+		return c.withEtcdClient(ctx, c.readmitCoordinator)
+	}
 	return c.withStore(ctx, func(store *configstore.Store) error {
 		if err := c.deleteQuarantines(ctx, store); err != nil {
 			return err
@@ -24,6 +31,14 @@ func (c *readmitCommand) Run(ctx context.Context) error {
 		fmt.Printf("The host %s is no longer quarantined, and its failures are forgotten.\n", c.Host)
 		return c.waitForRanges(ctx, store)
 	})
+}
+
+func (c *readmitCommand) readmitCoordinator(ctx context.Context, client *clientv3.Client) error {
+	if err := etcdmember.Readmit(ctx, client, c.Coordinator); err != nil {
+		return err
+	}
+	fmt.Printf("The coordinator %s becomes a voter when it starts.\n", c.Coordinator)
+	return nil
 }
 
 func (c *readmitCommand) deleteQuarantines(ctx context.Context, store *configstore.Store) error {

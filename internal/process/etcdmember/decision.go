@@ -23,14 +23,18 @@ type diskState struct {
 	ClusterID uint64 `json:"cluster_id"`
 	// Voters has the peer URL of each voter in the database, by name. An earlier release sends none.
 	Voters map[string]string `json:"voters,omitempty"`
-	// Name and PeerURL identify the member that answers a probe. An earlier release sends neither.
+	// Name and PeerURL are those of the voter in the database. In an answer, they are those of the flags, which release 0.4.0 compares.
 	Name    string `json:"name,omitempty"`
 	PeerURL string `json:"peer_url,omitempty"`
+
+	// raftTerm is the highest term that the member has stored.
+	raftTerm uint64
 }
 
 // peerState is the answer of a member. Either Disk or Members is set.
 type peerState struct {
-	Disk *diskState
+	PeerURL string
+	Disk    *diskState
 	// Members is the membership as a running member knows it.
 	Members []memberRecord
 	IsVoter bool
@@ -128,7 +132,12 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 	newerCount := slices.Index(ranking, self)
 	isDamaged := func(name string) bool { return peers[name].Disk.IsDamaged }
 
-	switch majority := cluster.Majority(len(peers)); {
+	// --peers can list members that have been removed or have never joined. If they counted, more than a majority would resume.
+	majority := cluster.Majority(len(peers))
+	if stored := peers[ranking[0]].Disk.Voters; len(stored) > 0 {
+		majority = min(majority, max(quorumSize, cluster.Majority(len(stored))))
+	}
+	switch {
 	case voterCount >= quorumSize:
 		return actionJoin, ""
 	case len(unreachable) > 0:

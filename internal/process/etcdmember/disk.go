@@ -16,20 +16,17 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
 	// AttestFileName names the file in the data directory with which an operator
-	// declares that the disk is intact. It applies to one start.
+	// declares that the disk is intact. It applies to one start, and a running member deletes it.
 	AttestFileName = "attest"
 	// discardedName names the directory that discardDisk leaves in the data directory.
 	discardedName = "discarded"
@@ -59,35 +56,21 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 			err = fmt.Errorf("read corrupt data: %v", cause)
 		}
 	}()
-	logDirectory := datadir.ToWALDir(dataDirectory)
-	if !wal.Exist(logDirectory) {
+	if !wal.Exist(datadir.ToWALDir(dataDirectory)) {
 		return diskState{}, nil
 	}
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), logDirectory)
-	if err != nil || len(snapshots) == 0 {
-		return diskState{}, errors.Join(fmt.Errorf("the log in %s has no valid snapshot record", logDirectory), err)
-	}
-	snapshot := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(zap.NewNop(), logDirectory, snapshot)
+	log, err := readLog(dataDirectory)
 	if err != nil {
 		return diskState{}, err
 	}
-	defer log.Close()
-	encodedMetadata, _, entries, err := log.ReadAll()
-	if err != nil {
-		return diskState{}, err
+	members, err := readDatabase(dataDirectory, log.entries)
+	own := members[string(schema.BackendMemberKey(types.ID(log.metadata.GetNodeID())))]
+	state = diskState{IsVoter: own.isVoter(), ClusterID: log.metadata.GetClusterID(), Voters: listVoterURLs(slices.Collect(maps.Values(members)))}
+	state.Term, state.Index = log.getLastEntry()
+	state.raftTerm = log.state.GetTerm()
+	if state.IsVoter {
+		state.Name, state.PeerURL = own.Name, own.PeerURLs[0]
 	}
-	if state = (diskState{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}); len(entries) > 0 {
-		state = diskState{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}
-	}
-	var metadata etcdserverpb.Metadata
-	if err := proto.Unmarshal(encodedMetadata, &metadata); err != nil {
-		return diskState{}, fmt.Errorf("decode the metadata of the log in %s: %w", logDirectory, err)
-	}
-	members, err := readDatabase(dataDirectory, entries)
-	own := members[string(schema.BackendMemberKey(types.ID(metadata.GetNodeID())))]
-	state.Voters = listVoterURLs(slices.Collect(maps.Values(members)))
-	state.IsVoter, state.ClusterID = own.isVoter(), metadata.GetClusterID()
 	return state, err
 }
 
@@ -139,15 +122,19 @@ func discardDisk(dataDirectory string) error {
 	if err != nil {
 		return fmt.Errorf("move the member's state to %s: %w", discarded, err)
 	}
-	directory, err := fileutil.OpenDir(dataDirectory)
+	if err := syncDirectory(dataDirectory); err != nil {
+		return err
+	}
+	return clearDirectory(discarded)
+}
+
+func syncDirectory(path string) error {
+	directory, err := fileutil.OpenDir(path)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	if err := directory.Sync(); err != nil {
-		return err
-	}
-	return clearDirectory(discarded)
+	return directory.Sync()
 }
 
 // clearDirectory removes the entries of directory, if that exists.

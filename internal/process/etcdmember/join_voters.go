@@ -32,7 +32,7 @@ func (s *starter) writeJoinVoters(peers map[string]*peerState) error {
 	for _, membership := range current {
 		maps.Copy(voters, membership)
 	}
-	voters[s.Name] = toPeerURL(s.Peers[s.Name])
+	voters[s.Name] = s.getPeerURL()
 	content, err := json.Marshal(voters)
 	if err != nil {
 		return err

@@ -3,8 +3,9 @@
 // Invariant: a member never votes with state that it may have forgotten. It
 // cannot tell an intact disk from an old one, so if the other members have a
 // quorum, it discards its disk and joins them as a learner with a new ID. If
-// they have none, it waits for all of them, and only the majority with the
-// newest logs resumes from its disks. journal/decisions/coordinator-rejoin.md has the proof.
+// they have none but intersect every quorum, as 3 of 6 do, it recovers: see recovery.go.
+// Otherwise it waits for all of them, and only the majority with the newest logs
+// resumes from its disks. journal/decisions/coordinator-rejoin.md has the proof.
 package etcdmember
 
 import (
@@ -56,13 +57,16 @@ type Config struct {
 }
 
 const (
-	stopTimeout = 2 * time.Second
+	stopTimeout              = 2 * time.Second
+	attestationCheckInterval = 100 * time.Millisecond
 	// If a sync outlasts Raft's own timeout, the leader resigns and every campaign expires. leaderMonitor
 	// starts the elections instead. A longer timeout would raise etcd's minimum lease above 3 s.
 	minRaftTimeout = 2 * time.Second
 	// requestTimeout is short because etcd holds a proposal that went to a dead leader for 7 s.
 	requestTimeout = time.Second
-	retryDelay     = 20 * time.Millisecond
+	// slowRequestTimeout is for a request that dials a member, or reads its log.
+	slowRequestTimeout = 5 * time.Second
+	retryDelay         = 20 * time.Millisecond
 )
 
 // starter holds what a member needs until its etcd runs.
@@ -130,7 +134,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	go meter.run(ctx, config.DataDirectory)
 	monitor.startCampaigner(ctx, member.Server)
 	if err = promote(ctx, member.Server); err == nil {
-		err = removeJoinVoters(config.DataDirectory)
+		err = errors.Join(s.leaveIfRemoved(ctx, member.Server), removeJoinVoters(config.DataDirectory))
 	}
 	if err == nil {
 		err = startCompactor(ctx, member.Server, config.HistoryRetention)
@@ -139,6 +143,10 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		stop()
 		return nil, err
 	}
+	_ = confirmVoters(ctx, member.Server) // The leader retries.
+	go confirmVotersAsLeader(ctx, member.Server)
+	// A file that was created after this start would otherwise attest the next one.
+	go task.System.Repeat(ctx, attestationCheckInterval, func() { consumeAttestation(config.DataDirectory) })
 	go task.System.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
 	// etcd closes its database only after an attached function has returned.
 	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory) })
@@ -181,7 +189,7 @@ func newSettings(ctx context.Context, config Config, policy access.Policy) (*emb
 	settings.TickMs = uint(config.ElectionTimeout.Milliseconds()) / 10
 	settings.QuotaBackendBytes = config.QuotaBytes
 	// The strict check refuses a change for 5 s after any reconnect. Every change
-	// here is safe without it: a member removes only itself, and is promoted while it runs.
+	// here is safe without it: a member removes only itself, and is promoted while it runs. Remove makes its own check.
 	settings.StrictReconfigCheck = false
 	// Each member applies its own limit to the log, so one that depended on --peers would let their memberships diverge.
 	settings.MaxLearners = math.MaxInt32

@@ -89,7 +89,7 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		s.stopPeerServer()
 		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
 	}
-	gate.open(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))
+	gate.open(donor{member.Server, s.DataDirectory}.wrapHandler(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)))
 	return member, nil
 }
 

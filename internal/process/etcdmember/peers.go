@@ -29,38 +29,32 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 	return servePeers(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(waitingStatus)
 		state := inspect()
-		state.Name, state.PeerURL = s.Name, toPeerURL(s.Peers[s.Name])
+		state.Name, state.PeerURL = s.Name, s.getPeerURL()
 		_ = json.NewEncoder(writer).Encode(state)
 	}), log.Writer()), nil
 }
 
 // probePeers returns the state of every member, with disk for this one and nil for no answer. That includes the voters
-// that have joined or moved since --peers was written, because all members must rank the same disks and count the same majority.
+// that have joined since --peers was written, because all members must rank the same disks and count the same majority.
 func (s *starter) probePeers(ctx context.Context, disk diskState) map[string]*peerState {
 	configured, unlisted := map[string]string{}, map[string]string{}
 	for name, address := range s.Peers {
 		configured[name] = toPeerURL(address)
 	}
-	configuredURLs := slices.Collect(maps.Values(configured))
+	knownURLs := slices.Collect(maps.Values(configured))
 	delete(configured, s.Name)
 	peers := probeURLs(ctx, s.peerClient, configured)
 	peers[s.Name] = &peerState{Disk: &disk}
 	stored, current := listMemberships(discountForeignMembers(peers), s.joinVoters)
-	for _, voters := range slices.Insert(slices.Clone(current), 0, stored) {
+	for _, voters := range append(current, stored) {
 		for name, peerURL := range voters {
-			// An outdated membership must not let a replaced member answer for its successor.
-			isDisputed := slices.ContainsFunc(current, func(other map[string]string) bool { return other[name] != peerURL })
-			if name != s.Name && !slices.Contains(configuredURLs, peerURL) && (configured[name] == "" || !isDisputed) {
-				unlisted[name] = peerURL
+			// A member and its replacement have one name, and neither answers for the other.
+			if !slices.Contains(knownURLs, peerURL) {
+				unlisted[name+" at "+peerURL], knownURLs = peerURL, append(knownURLs, peerURL)
 			}
 		}
 	}
-	for name, peer := range probeURLs(ctx, s.peerClient, unlisted) {
-		// A replacement that has not joined yet answers for a silent member. A replaced member does not.
-		if listed := peers[name]; peer != nil || listed == nil || (listed.Disk != nil && listed.Disk.Voters[name] == configured[name]) {
-			peers[name] = peer
-		}
-	}
+	maps.Copy(peers, probeURLs(ctx, s.peerClient, unlisted))
 	return peers
 }
 
@@ -118,7 +112,7 @@ func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerSt
 		return nil
 	}
 	defer response.Body.Close()
-	var state peerState
+	state := peerState{PeerURL: peerURL}
 	var document any = &state.Members
 	if response.StatusCode == waitingStatus {
 		document = &state.Disk

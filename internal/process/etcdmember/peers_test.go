@@ -72,8 +72,10 @@ func TestMembershipOverridesOutdatedPeers(t *testing.T) {
 			fakePeers{"b": newMembers(replaced), "c": newDisk(5, three)}, actionWait},
 		"a replaced member on an old disk does not answer for its successor": {replaced, newDisk(6, three),
 			fakePeers{"b": newMembers(replaced), "c": newDisk(5, three)}, actionWait},
-		"an empty replacement answers for a lost member": {replaced, newDisk(9, three),
-			fakePeers{"b": newMembers(three), "c2": diskState{}}, actionResume},
+		"an empty replacement does not answer for a lost member": {replaced, newDisk(9, three),
+			fakePeers{"b": newMembers(three), "c2": diskState{}}, actionWait},
+		"removed members do not raise the majority": {"a b c d e f", newDisk(5, three),
+			fakePeers{"b": newDisk(9, three), "c": newDisk(8, three), "d": diskState{}, "e": diskState{}, "f": diskState{}}, actionWait},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &starter{Config: Config{Name: "a", Peers: map[string]string{}}, peerClient: &http.Client{Transport: test.others}}

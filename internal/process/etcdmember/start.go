@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -26,7 +24,11 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-const waitLogInterval = 5 * time.Second
+const (
+	waitLogInterval = 5 * time.Second
+	// recoveryRetryDelay exceeds an election, which each attempt can cause.
+	recoveryRetryDelay = 2 * time.Second
+)
 
 // startEtcd retries a join, which fails if another member joins at the same time.
 func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
@@ -90,9 +92,21 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	s.joinVoters = readJoinVoters(s.DataDirectory)
 
 	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
-	for ok := true; ok; ok = task.System.Sleep(ctx, retryDelay) {
+	if err := s.checkDiskOwner(disk); err != nil {
+		return nil, err
+	}
+	var recoveryError error
+	for ok, nextRecovery := true, time.Now(); ok; ok = task.System.Sleep(ctx, retryDelay) {
 		peers := s.probePeers(ctx, disk)
 		next, reason := chooseAction(s.Name, peers)
+		if donorURLs := listDonorURLs(peers); next != actionJoin && donorURLs != nil && time.Now().After(nextRecovery) {
+			if recoveryError = s.recoverDisk(ctx, donorURLs, disk.raftTerm); recoveryError == nil {
+				stopServing() // The peers must not rank the discarded disk.
+				return &settings, installCopy(s.DataDirectory)
+			}
+			nextRecovery = time.Now().Add(recoveryRetryDelay)
+			continue // The answers are outdated by now.
+		}
 		if consumeAttestation(s.DataDirectory) && next == actionWait && disk.Index > 0 {
 			slog.Warn("an operator attested that the etcd member's disk is intact")
 			next = actionResume
@@ -107,17 +121,17 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			return &settings, nil
 		case actionJoin:
 			peers = discountForeignMembers(peers)
-			settings.InitialCluster, err = s.addLearner(ctx, peers, disk, func() error {
+			settings.InitialCluster, err = s.addLearner(ctx, peers, func() error {
 				err := s.discardDiskForJoin(peers)
 				disk = inspectDisk(s.DataDirectory)
-				return errors.Join(err, os.RemoveAll(filepath.Join(s.DataDirectory, reclaimFileName)))
+				return err
 			})
 			if err == nil {
 				slog.Info("joining the config store as a learner")
 				settings.ClusterState = embed.ClusterStateFlagExisting
 				return &settings, nil
 			}
-			if errors.Is(err, errNameInUse) {
+			if errors.Is(err, errJoinRefused) {
 				return nil, err
 			}
 			if !reflect.DeepEqual(disk, inspect()) {
@@ -128,7 +142,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		case actionWait:
 		}
 		if time.Since(loggedAt) >= waitLogInterval {
-			slog.Warn("the etcd member is waiting", "reason", reason)
+			slog.Warn("the etcd member is waiting", "reason", reason, "recovery_error", recoveryError)
 			loggedAt = time.Now()
 		}
 	}
@@ -144,16 +158,16 @@ func newRequestContext(ctx context.Context) context.Context {
 
 // addLearner replaces this member's entry in the membership by a learner, and
 // returns the membership in the form of embed.Config.InitialCluster.
-func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, disk diskState, discard func() error) (string, error) {
-	client, err := clientv3.New(clientv3.Config{Endpoints: s.listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
+func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (string, error) {
+	client, err := clientv3.New(clientv3.Config{Endpoints: listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
 	if err != nil {
 		return "", fmt.Errorf("connect to the running members: %w", err)
 	}
 	defer client.Close()
-	if err := s.claimName(ctx, client, disk); err != nil {
+	if err := s.checkAdmission(ctx, client); err != nil {
 		return "", err
 	}
-	ownURL := toPeerURL(s.Peers[s.Name])
+	ownURL := s.getPeerURL()
 	// Once the others have committed a write, a quorum of them holds every earlier entry.
 	if _, err := client.Put(newRequestContext(ctx), addressKeyPrefix+s.Name, ownURL); err != nil {
 		return "", fmt.Errorf("commit a write through the running members: %w", err)
@@ -165,12 +179,12 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 	if err != nil {
 		return "", fmt.Errorf("list the members: %w", err)
 	}
-	for _, member := range sortOwnMemberFirst(listing.Members, s.Name) {
+	for _, member := range listing.Members {
 		// etcd derives a member ID from the current second, so a new one could take that long.
 		if member.ID == s.unusedID {
 			return s.formatMembership(listing.Members, member.ID), nil
 		}
-		if member.Name == s.Name || slices.Contains(member.PeerURLs, ownURL) {
+		if slices.Contains(member.PeerURLs, ownURL) {
 			if _, err := client.MemberRemove(newRequestContext(ctx), member.ID); err != nil {
 				return "", fmt.Errorf("remove the previous member %x: %w", member.ID, err)
 			}
@@ -182,16 +196,6 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 	}
 	s.unusedID = added.Member.ID
 	return s.formatMembership(added.Members, added.Member.ID), nil
-}
-
-// sortOwnMemberFirst returns members in the order of their removal. A voter with another name at this
-// member's URL can be running elsewhere, and the quorum needs it until this member's entry is removed.
-func sortOwnMemberFirst(members []*etcdserverpb.Member, ownName string) []*etcdserverpb.Member {
-	index := slices.IndexFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == ownName })
-	if index < 0 {
-		return members
-	}
-	return slices.Concat(members[index:], members[:index])
 }
 
 // formatMembership invents the other members' names, because etcd matches them by peer URL.
@@ -208,13 +212,13 @@ func (s *starter) formatMembership(members []*etcdserverpb.Member, ownID uint64)
 }
 
 // listVoterEndpoints returns the client URLs of the voters that answered, even if --peers lacks their addresses.
-func (s *starter) listVoterEndpoints(peers map[string]*peerState) (endpoints []string) {
-	for name, peer := range peers {
+func listVoterEndpoints(peers map[string]*peerState) (endpoints []string) {
+	for _, peer := range peers {
 		if peer == nil || !peer.IsVoter {
 			continue
 		}
 		for _, member := range peer.Members {
-			if member.Name == name || slices.Contains(member.PeerURLs, toPeerURL(s.Peers[name])) {
+			if slices.Contains(member.PeerURLs, peer.PeerURL) {
 				endpoints = append(endpoints, member.ClientURLs...)
 			}
 		}

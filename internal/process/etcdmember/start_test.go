@@ -91,12 +91,12 @@ func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
 	joining := makeConfigs(t, "b")[0]
 	joining.Peers["a"] = config.PeerListen
 	voter := memberRecord{PeerURLs: []string{toPeerURL(config.PeerListen)}, ClientURLs: []string{"http://" + config.ClientListen}}
-	peers := map[string]*peerState{"a": {IsVoter: true, Members: []memberRecord{voter}}}
+	peers := map[string]*peerState{"a": {PeerURL: voter.PeerURLs[0], IsVoter: true, Members: []memberRecord{voter}}}
 	discardSlowly := func() error {
 		time.Sleep(requestTimeout)
 		return nil
 	}
-	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, diskState{}, discardSlowly)
+	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, discardSlowly)
 	require.NoError(t, err)
 }
 
