@@ -37,6 +37,7 @@ type logFile struct {
 	name      string
 	size      int64
 	liveCount int
+	readError error     // Set by Open.
 	idleSince time.Time // When Trim first saw no live entries.
 
 	hasReleasedEntry bool
@@ -69,6 +70,7 @@ type Log struct {
 
 	mutex      sync.Mutex
 	files      []*logFile
+	unreadable []*logFile
 	active     *logFile
 	nextNumber int
 }

@@ -2,10 +2,14 @@ package sharedlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
@@ -18,7 +22,7 @@ const maxConcurrentScans = 8
 // the entry is live until the caller releases it. The calls for different files are concurrent.
 type RestoreFunc func(message *pb.ReplicationEntry, entry Entry) (isLive bool)
 
-// Open calls restore for each intact entry.
+// Open calls restore for each intact entry. It neither reuses nor deletes a file that the disk fails to read, because that failure can be transient.
 func Open(directory vfs.FS, config Config, restore RestoreFunc) (*Log, error) {
 	names, err := directory.List()
 	if err != nil {
@@ -36,12 +40,42 @@ func Open(directory vfs.FS, config Config, restore RestoreFunc) (*Log, error) {
 	err = config.Scheduler.ForEach(context.Background(), len(l.files), maxConcurrentScans, func(_ context.Context, index int) error {
 		buffer := buffers.Get().(*[]byte)
 		defer buffers.Put(buffer)
-		if err := l.restoreFile(l.files[index], buffer, restore); err != nil {
-			return fmt.Errorf("read %s: %w", l.files[index].name, err)
+		file := l.files[index]
+		if err := l.restoreFile(file, buffer, restore); err != nil {
+			return fmt.Errorf("read %s: %w", file.name, err)
 		}
 		return nil
 	})
+	for _, file := range l.files {
+		if file.readError != nil {
+			slog.Error("continuing without a file of the log, which is retained until its records are repaired", "file", file.name, "error", file.readError)
+			l.unreadable = append(l.unreadable, file)
+		}
+	}
+	l.files = slices.DeleteFunc(l.files, func(file *logFile) bool { return file.readError != nil })
 	return l, err
+}
+
+// CheckComplete returns an error while the log retains a file that Open could not read.
+func (l *Log) CheckComplete() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.unreadable) == 0 {
+		return nil
+	}
+	return fmt.Errorf("read %s: %w", l.unreadable[0].name, l.unreadable[0].readError)
+}
+
+// RemoveUnreadableFiles may be called once none of their entries is needed.
+func (l *Log) RemoveUnreadableFiles() (err error) {
+	l.mutex.Lock()
+	files := l.unreadable
+	l.unreadable = nil
+	l.mutex.Unlock()
+	for _, file := range files {
+		err = errors.Join(err, l.directory.Remove(file.name))
+	}
+	return err
 }
 
 func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) error {
@@ -59,6 +93,10 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 		return err
 	}
 	data, err := vfs.ReadAll(handle, *buffer)
+	if errors.Is(err, syscall.EIO) {
+		file.readError = err
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 type unreadableDirectory struct{ vfs.FS }
@@ -35,6 +35,12 @@ func TestLogOpensWithoutAFileWhoseReadsFail(t *testing.T) {
 	directory, err := disk.Open()
 	require.NoError(t, err)
 	config := Config{FileBytes: fileBytes, Random: random, Scheduler: task.System}
-	_, err = Open(unreadableDirectory{directory}, config, func(*pb.ReplicationEntry, Entry) bool { return true })
-	expectedfailure.RequireFailure(t, err, syscall.EIO.Error())
+	log, err = Open(unreadableDirectory{directory}, config, func(*pb.ReplicationEntry, Entry) bool { return true })
+	require.NoError(t, err)
+	require.ErrorIs(t, log.CheckComplete(), syscall.EIO)
+	appendIDs(t, log, 2)
+	require.NoError(t, log.Trim(time.Unix(1, 0), fileBytes))
+
+	_, ids := openLog(t, disk, fileBytes)
+	require.Equal(t, []uint64{1, 2}, ids, "the error was transient")
 }

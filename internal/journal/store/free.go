@@ -22,6 +22,11 @@ const outlineBatchBytes = 64 << 20
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
 	startedAt := s.config.Scheduler.Now()
+	if s.log.CheckComplete() != nil && s.IsCaughtUp() {
+		if err := s.log.RemoveUnreadableFiles(); err != nil {
+			return WrapDiskError(err)
+		}
+	}
 	s.markNewSegments(now)
 	var outlineError error
 	for _, segments := range s.listOutlineBatches() {

@@ -22,6 +22,9 @@ func (r *Recovery) ListJournals() (inventories []*pb.JournalInventory, _ error) 
 	return inventories, nil
 }
 
+// CheckComplete fails if ListJournals omits the records of an unreadable file.
+func (r *Recovery) CheckComplete() error { return r.store.log.CheckComplete() }
+
 func (r *Recovery) inspectJournal(j *journal) *pb.JournalInventory {
 	inventory := &pb.JournalInventory{Journal: uint64(j.id), Known: j.known.ToMessages(), Commit: j.commit, Tail: j.listTail()}
 	isCovered := map[cluster.RangeEpoch]bool{}

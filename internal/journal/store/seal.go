@@ -5,10 +5,11 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
 )
 
 // Seal stops the acknowledgements of a journal, and reports its durable tail.
-// It needs no disk access: a record that is still queued is never acknowledged.
+// It needs no disk access: a record that is still queued is never acknowledged. That is not enough while a file is unreadable.
 func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -17,6 +18,10 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 		return nil, err
 	}
 	j.isSealed = true
+	// A reply would count this disk as a complete one if all members reply.
+	if err := s.log.CheckComplete(); err != nil && j.abstains {
+		return nil, series.Errorf(series.CodeUnavailable, "replica %v may have records of journal %v that it cannot read: %v", s.config.ID, j.id, err)
+	}
 	self := s.state.Replicas[s.config.ID]
 	response := &pb.SealResponse{Abstains: j.abstains, Attested: j.isAttested, LostDisk: self != nil && self.Rebuilding, Commit: j.commit}
 	response.Tail = j.listTail()
@@ -49,6 +54,9 @@ func (s *Store) StoreTail(ctx context.Context, request *pb.StoreTailRequest) err
 func (s *Store) Attest() (journalCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.log.CheckComplete() != nil {
+		return 0
+	}
 	for _, j := range s.journals {
 		if j.abstains {
 			j.abstains, j.isAttested = false, true

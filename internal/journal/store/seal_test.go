@@ -5,12 +5,14 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
@@ -196,4 +198,26 @@ func TestTailOfSeveralSyncsIsDurableWhenStoreTailReturns(t *testing.T) {
 			t.Fatalf("%d records are durable with err=%v, expected %d", actual, err, recordCount)
 		}
 	}
+}
+
+func TestUnreadableLogFileCannotShortenTheJournal(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.append(f.makeRecord(false, 0))
+	f.setJournalState(cluster.Sealing, 0)
+	r.disk.InjectErrors(func(operation memfs.Operation) error {
+		if operation.Method == "ReadAt" && sharedlog.IsLogFile(operation.Name) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.disk.Crash(f.random)
+	r.open()
+	require.Zero(t, r.Attest())
+	require.NoError(t, r.tryMaintain())
+	_, err := r.Seal(&pb.SealRequest{Journal: uint64(journalID), Revision: journalRevision})
+	require.ErrorContains(t, err, "cannot read")
+
+	r.restart()
+	requireEnd(t, 1, r.seal())
 }

@@ -95,13 +95,13 @@ func (w *checkpointWriter) publishState(state *cluster.State, isFromPeer bool) e
 
 // saveIfUrgent saves state at once if it has another disk of a replica, or another format version.
 // A restore that reaches only replaced disks then learns of their successors, and every restore
-// learns the version that this disk's records need. The end of a rebuild is urgent too, because a
+// learns the version that this disk's records need. The end of a rebuild or of an exclusion is urgent too, because a
 // restore would count that disk as lost again. So is a saved start, by which a restore recognizes an earlier copy
 // of a disk, and the first state after a peer's checkpoint, which it must succeed. It requires an earlier save.
 func (w *checkpointWriter) saveIfUrgent(state *cluster.State) error {
 	saved := w.saved.Load()
 	hasSameDisk := func(a, b *cluster.Replica) bool {
-		return a.DiskID == b.DiskID && a.Rebuilding == b.Rebuilding && a.SavedStartToken == b.SavedStartToken
+		return a.DiskID == b.DiskID && a.Rebuilding == b.Rebuilding && a.IsExcluded == b.IsExcluded && a.SavedStartToken == b.SavedStartToken
 	}
 	hasSameDisks := maps.EqualFunc(saved.Replicas, state.Replicas, hasSameDisk)
 	// With the checkpoint of an unused cluster, the disk would give up its ID when the coordinators are lost.

@@ -54,6 +54,9 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if err != nil {
 		return nil, err
 	}
+	if err := recovery.CheckComplete(); err != nil {
+		return nil, err
+	}
 	inventory.Journals, err = recovery.ListJournals()
 	return inventory, err
 }
