@@ -53,6 +53,8 @@ type Verification struct {
 	ObjectCount, StoredBytes, ReachableBytes uint64
 	DamageCount                              uint64
 	Damages                                  []Damage
+	// RepairedObjectCount counts the objects that were missing or damaged in one object store, and were repaired from another.
+	RepairedObjectCount uint64
 }
 
 // Damage is stored data that is missing, corrupt or inconsistent.
@@ -89,6 +91,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 		return nil, series.AsError(err).WithPrefix("list the object store")
 	}
 	result.ObjectCount, result.StoredBytes = store.ObjectCount, store.SizeBytes
+	result.RepairedObjectCount += store.RepairedObjectCount
 	for _, reported := range store.Damages {
 		result.DamageCount++
 		result.Damages = append(result.Damages, Damage{Object: reported.Object, Message: reported.Message})
@@ -183,6 +186,7 @@ func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) 
 	v.PointCount += response.PointCount
 	v.ReachableBytes += response.ReachableBytes
 	v.DamageCount += response.DamageCount
+	v.RepairedObjectCount += response.RepairedObjectCount
 	for _, reported := range response.Damages {
 		v.Damages = append(v.Damages, newDamage(reported, index, ""))
 	}

@@ -28,6 +28,7 @@ func (c *Client) verifySnapshots(ctx context.Context, snapshots []series.Snapsho
 		case err != nil:
 			return series.AsError(err).WithPrefix("verify snapshot %q", snapshot.Name)
 		default:
+			result.RepairedObjectCount += response.RepairedObjectCount
 			for _, reported := range response.Damages {
 				result.DamageCount++
 				result.Damages = append(result.Damages, newDamage(reported, reported.Range, snapshot.Name))

@@ -19,7 +19,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/audit"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
 
@@ -47,7 +46,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 
 type restoreCommand struct {
 	configStoreFlags
-	ObjectStore    string        `required:"" env:"PHASORDB_OBJECT_STORE" placeholder:"URL" help:"The nodes' --object-store."`
+	ObjectStore    []string      `required:"" sep:"none" env:"PHASORDB_OBJECT_STORE" placeholder:"[SITE=]URL" help:"The nodes' --object-store. Of several, it uses the one with the newest checkpoint."`
 	Backup         string        `placeholder:"FILE" help:"A file from 'phasordb backup'. It is used only if no newer checkpoint exists."`
 	Replica        []string      `placeholder:"HOST:PORT" help:"Journal replicas whose addresses no checkpoint knows."`
 	ReplicaTimeout time.Duration `default:"30s" help:"How long to wait for each journal replica."`
@@ -60,7 +59,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := restore.Config{ReplicaAddresses: c.Replica, StoreLocationDigest: digestStoreLocation(c.ObjectStore),
+	config := restore.Config{ReplicaAddresses: c.Replica,
 		ReplicaTimeout: c.ReplicaTimeout, MayReplace: c.Replace, AcceptsDataLoss: c.AcceptDataLoss}
 	if c.Backup != "" {
 		data, err := os.ReadFile(c.Backup)
@@ -71,10 +70,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("read --backup %s: %w", c.Backup, err)
 		}
 	}
-	objects, err := backends.Open(ctx, c.ObjectStore)
+	selected, err := openNewestStore(ctx, c.ObjectStore)
 	if err != nil {
 		return err
 	}
+	objects := selected.Objects
+	config.StoreLocationDigest = selected.LocationDigest
 	return c.withStore(ctx, func(store *configstore.Store) error {
 		dependencies := restore.Dependencies{
 			Scheduler:        task.System,

@@ -9,8 +9,6 @@ import (
 	"github.com/phasordb/phasordb/internal/process/roles"
 	"github.com/phasordb/phasordb/internal/process/server"
 	"github.com/phasordb/phasordb/internal/server/node"
-	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
-	"github.com/phasordb/phasordb/internal/storage/objectstore/metered"
 )
 
 // minNodeMemoryBytes has room for the requests in progress, whose limits are fixed.
@@ -19,7 +17,8 @@ const minNodeMemoryBytes = 1 << 30
 type nodeCommand struct {
 	Server            serverFlags   `embed:"" set:"listen=127.0.0.1:8420"`
 	Name              string        `help:"The name of the node in status reports. The default is its address."`
-	ObjectStore       string        `required:"" placeholder:"URL" help:"The tree storage that all nodes share: a file:// or s3:// URL."`
+	ObjectStore       []string      `required:"" sep:"none" placeholder:"[SITE=]URL" help:"The tree storage that all nodes share: a file:// or s3:// URL. Repeat it as SITE=URL for a store in each site."`
+	StoreCopyRate     byteSize      `default:"200MiB" help:"The bytes per second at which a new or returning object store is filled."`
 	JournalGroup      string        `placeholder:"NAME" help:"The journal group to use. The default is the one with the fewest nodes."`
 	FlushInterval     time.Duration `default:"5m" help:"The age of the oldest unflushed write at which a flush is due."`
 	BufferLimit       byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts a little above half of it, and writes are refused at the limit."`
@@ -35,14 +34,17 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if c.FlushQuotaPercent < 50 || c.FlushQuotaPercent > 100 {
 		return fmt.Errorf("--flush-quota-percent is %d, expected 50 to 100", c.FlushQuotaPercent)
 	}
-	objects, err := backends.Open(ctx, c.ObjectStore)
+	if c.StoreCopyRate <= 0 {
+		return fmt.Errorf("--store-copy-rate is %d, expected a positive size", c.StoreCopyRate)
+	}
+	stores, err := openStores(ctx, c.ObjectStore)
 	if err != nil {
 		return err
 	}
 	c.Server.memoryLimitBytes = max(2*int64(c.BufferLimit+c.CacheSize), minNodeMemoryBytes)
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
-		return roles.RunNode(ctx, env, metered.Wrap(objects, "default"), c.buildOrganizations(), node.Config{
-			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup, StoreLocationDigest: digestStoreLocation(c.ObjectStore),
+		return roles.RunNode(ctx, env, stores, c.buildOrganizations(), node.Config{
+			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup, StoreCopyBytesPerSecond: int64(c.StoreCopyRate),
 			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent,
 			BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize),
 		})

@@ -53,6 +53,9 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		if len(c.Range) == 0 {
 			fmt.Printf("%d objects with %s, of which the trees reference %s\n", result.ObjectCount, humanize.IBytes(result.StoredBytes), humanize.IBytes(result.ReachableBytes))
 		}
+		if result.RepairedObjectCount > 0 {
+			fmt.Printf("repaired %d missing or damaged objects from another object store\n", result.RepairedObjectCount)
+		}
 		return c.summarizeDamage(result)
 	})
 }

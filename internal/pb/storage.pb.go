@@ -404,16 +404,17 @@ func (x *VerifyRangeRequest) GetSnapshotRanges() []uint32 {
 }
 
 type VerifyRangeResponse struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	StreamCount       uint64                 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
-	PointCount        uint64                 `protobuf:"varint,2,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
-	ReachableBytes    uint64                 `protobuf:"varint,3,opt,name=reachable_bytes,json=reachableBytes,proto3" json:"reachable_bytes,omitempty"`
-	DamageCount       uint64                 `protobuf:"varint,4,opt,name=damage_count,json=damageCount,proto3" json:"damage_count,omitempty"`
-	Damages           []*Damage              `protobuf:"bytes,5,rep,name=damages,proto3" json:"damages,omitempty"` // An earlier release sends only the first 100.
-	DamageDigest      uint64                 `protobuf:"fixed64,6,opt,name=damage_digest,json=damageDigest,proto3" json:"damage_digest,omitempty"`
-	RepairSavesLeaves bool                   `protobuf:"varint,7,opt,name=repair_saves_leaves,json=repairSavesLeaves,proto3" json:"repair_saves_leaves,omitempty"` // DropDamage of release 0.4.0 gives up the intact leaves below the damage.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	StreamCount         uint64                 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	PointCount          uint64                 `protobuf:"varint,2,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
+	ReachableBytes      uint64                 `protobuf:"varint,3,opt,name=reachable_bytes,json=reachableBytes,proto3" json:"reachable_bytes,omitempty"`
+	DamageCount         uint64                 `protobuf:"varint,4,opt,name=damage_count,json=damageCount,proto3" json:"damage_count,omitempty"`
+	Damages             []*Damage              `protobuf:"bytes,5,rep,name=damages,proto3" json:"damages,omitempty"` // An earlier release sends only the first 100.
+	DamageDigest        uint64                 `protobuf:"fixed64,6,opt,name=damage_digest,json=damageDigest,proto3" json:"damage_digest,omitempty"`
+	RepairSavesLeaves   bool                   `protobuf:"varint,7,opt,name=repair_saves_leaves,json=repairSavesLeaves,proto3" json:"repair_saves_leaves,omitempty"`       // DropDamage of release 0.4.0 gives up the intact leaves below the damage.
+	RepairedObjectCount uint64                 `protobuf:"varint,8,opt,name=repaired_object_count,json=repairedObjectCount,proto3" json:"repaired_object_count,omitempty"` // Objects that were missing or damaged in only some object stores.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VerifyRangeResponse) Reset() {
@@ -493,6 +494,13 @@ func (x *VerifyRangeResponse) GetRepairSavesLeaves() bool {
 		return x.RepairSavesLeaves
 	}
 	return false
+}
+
+func (x *VerifyRangeResponse) GetRepairedObjectCount() uint64 {
+	if x != nil {
+		return x.RepairedObjectCount
+	}
+	return 0
 }
 
 // Stored data that is missing, corrupt or inconsistent.
@@ -721,12 +729,13 @@ func (x *MeasureStoreRequest) GetChecksIndexes() bool {
 }
 
 type MeasureStoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObjectCount   uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Damages       []*Damage              `protobuf:"bytes,3,rep,name=damages,proto3" json:"damages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount         uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	SizeBytes           uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Damages             []*Damage              `protobuf:"bytes,3,rep,name=damages,proto3" json:"damages,omitempty"`
+	RepairedObjectCount uint64                 `protobuf:"varint,4,opt,name=repaired_object_count,json=repairedObjectCount,proto3" json:"repaired_object_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MeasureStoreResponse) Reset() {
@@ -780,12 +789,20 @@ func (x *MeasureStoreResponse) GetDamages() []*Damage {
 	return nil
 }
 
+func (x *MeasureStoreResponse) GetRepairedObjectCount() uint64 {
+	if x != nil {
+		return x.RepairedObjectCount
+	}
+	return 0
+}
+
 type FindProbeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Journal uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"` // The journal that the node is expected to write, or zero for any.
 	// Unless this is zero, the node first waits until it knows this journal as the oldest open one.
-	OldestJournal uint64 `protobuf:"fixed64,2,opt,name=oldest_journal,json=oldestJournal,proto3" json:"oldest_journal,omitempty"`
-	Probe         uint64 `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"` // The random ID of an object that the caller has just written.
+	OldestJournal uint64   `protobuf:"fixed64,2,opt,name=oldest_journal,json=oldestJournal,proto3" json:"oldest_journal,omitempty"`
+	Probe         uint64   `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"` // The random ID of an object that the caller has just written.
+	Stores        []string `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"` // The object stores that must have it. It is empty if the cluster lists none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +858,13 @@ func (x *FindProbeRequest) GetProbe() uint64 {
 	return 0
 }
 
+func (x *FindProbeRequest) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 type FindProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsConfirmed   bool                   `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"` // The node knows that its object store is that of the cluster.
@@ -893,6 +917,134 @@ func (x *FindProbeResponse) GetIsFound() bool {
 	return false
 }
 
+type CheckStoreRequest struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Store              string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`                                                      // If it is empty, no store is tested.
+	ListRevision       int64                  `protobuf:"varint,2,opt,name=list_revision,json=listRevision,proto3" json:"list_revision,omitempty"`                   // The node first waits until its list of stores has at least this revision.
+	Probe              uint64                 `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"`                                                    // An object that the store must have. If this is zero, the node writes one instead.
+	CheckpointRevision int64                  `protobuf:"varint,4,opt,name=checkpoint_revision,json=checkpointRevision,proto3" json:"checkpoint_revision,omitempty"` // Unless this is zero, the store must have a checkpoint of at least this revision.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CheckStoreRequest) Reset() {
+	*x = CheckStoreRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStoreRequest) ProtoMessage() {}
+
+func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
+func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CheckStoreRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *CheckStoreRequest) GetListRevision() int64 {
+	if x != nil {
+		return x.ListRevision
+	}
+	return 0
+}
+
+func (x *CheckStoreRequest) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
+func (x *CheckStoreRequest) GetCheckpointRevision() int64 {
+	if x != nil {
+		return x.CheckpointRevision
+	}
+	return 0
+}
+
+type CheckStoreResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Failure            string                 `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`                                                 // It is empty if the test has passed.
+	ConfiguredStores   []string               `protobuf:"bytes,2,rep,name=configured_stores,json=configuredStores,proto3" json:"configured_stores,omitempty"`       // The sites in the node's --object-store.
+	SynchronizedStores []string               `protobuf:"bytes,3,rep,name=synchronized_stores,json=synchronizedStores,proto3" json:"synchronized_stores,omitempty"` // Those of them that it takes as synchronized.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CheckStoreResponse) Reset() {
+	*x = CheckStoreResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStoreResponse) ProtoMessage() {}
+
+func (x *CheckStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStoreResponse.ProtoReflect.Descriptor instead.
+func (*CheckStoreResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckStoreResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *CheckStoreResponse) GetConfiguredStores() []string {
+	if x != nil {
+		return x.ConfiguredStores
+	}
+	return nil
+}
+
+func (x *CheckStoreResponse) GetSynchronizedStores() []string {
+	if x != nil {
+		return x.SynchronizedStores
+	}
+	return nil
+}
+
 type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
@@ -903,7 +1055,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[15]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1067,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[15]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1080,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{15}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetRetentionRequest) GetRetention() int64 {
@@ -953,7 +1105,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[16]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1117,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[16]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1130,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{16}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{18}
 }
 
 var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
@@ -1012,7 +1164,7 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"skipLeaves\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x06R\bsnapshot\x12#\n" +
 	"\rbase_snapshot\x18\x04 \x01(\x06R\fbaseSnapshot\x12'\n" +
-	"\x0fsnapshot_ranges\x18\x05 \x03(\rR\x0esnapshotRanges\"\xa9\x02\n" +
+	"\x0fsnapshot_ranges\x18\x05 \x03(\rR\x0esnapshotRanges\"\xdd\x02\n" +
 	"\x13VerifyRangeResponse\x12!\n" +
 	"\fstream_count\x18\x01 \x01(\x04R\vstreamCount\x12\x1f\n" +
 	"\vpoint_count\x18\x02 \x01(\x04R\n" +
@@ -1021,7 +1173,8 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\fdamage_count\x18\x04 \x01(\x04R\vdamageCount\x12-\n" +
 	"\adamages\x18\x05 \x03(\v2\x13.phasordb.v1.DamageR\adamages\x12#\n" +
 	"\rdamage_digest\x18\x06 \x01(\x06R\fdamageDigest\x12.\n" +
-	"\x13repair_saves_leaves\x18\a \x01(\bR\x11repairSavesLeaves\"\xb0\x01\n" +
+	"\x13repair_saves_leaves\x18\a \x01(\bR\x11repairSavesLeaves\x122\n" +
+	"\x15repaired_object_count\x18\b \x01(\x04R\x13repairedObjectCount\"\xb0\x01\n" +
 	"\x06Damage\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
@@ -1035,23 +1188,35 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x0esalvage_prefix\x18\x01 \x01(\tR\rsalvagePrefix\x120\n" +
 	"\x14salvaged_point_count\x18\x02 \x01(\x04R\x12salvagedPointCount\"<\n" +
 	"\x13MeasureStoreRequest\x12%\n" +
-	"\x0echecks_indexes\x18\x01 \x01(\bR\rchecksIndexes\"\x87\x01\n" +
+	"\x0echecks_indexes\x18\x01 \x01(\bR\rchecksIndexes\"\xbb\x01\n" +
 	"\x14MeasureStoreResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12-\n" +
-	"\adamages\x18\x03 \x03(\v2\x13.phasordb.v1.DamageR\adamages\"i\n" +
+	"\adamages\x18\x03 \x03(\v2\x13.phasordb.v1.DamageR\adamages\x122\n" +
+	"\x15repaired_object_count\x18\x04 \x01(\x04R\x13repairedObjectCount\"\x81\x01\n" +
 	"\x10FindProbeRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x0eoldest_journal\x18\x02 \x01(\x06R\roldestJournal\x12\x14\n" +
-	"\x05probe\x18\x03 \x01(\x06R\x05probe\"Q\n" +
+	"\x05probe\x18\x03 \x01(\x06R\x05probe\x12\x16\n" +
+	"\x06stores\x18\x04 \x03(\tR\x06stores\"Q\n" +
 	"\x11FindProbeResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x19\n" +
-	"\bis_found\x18\x02 \x01(\bR\aisFound\"d\n" +
+	"\bis_found\x18\x02 \x01(\bR\aisFound\"\x95\x01\n" +
+	"\x11CheckStoreRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12#\n" +
+	"\rlist_revision\x18\x02 \x01(\x03R\flistRevision\x12\x14\n" +
+	"\x05probe\x18\x03 \x01(\x06R\x05probe\x12/\n" +
+	"\x13checkpoint_revision\x18\x04 \x01(\x03R\x12checkpointRevision\"\x8c\x01\n" +
+	"\x12CheckStoreResponse\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\x12+\n" +
+	"\x11configured_stores\x18\x02 \x03(\tR\x10configuredStores\x12/\n" +
+	"\x13synchronized_stores\x18\x03 \x03(\tR\x12synchronizedStores\"d\n" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12/\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\x16\n" +
-	"\x14SetRetentionResponse2\xd2\t\n" +
+	"\x14SetRetentionResponse2\xa1\n" +
+	"\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
@@ -1059,7 +1224,9 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\n" +
 	"DropDamage\x12\x1e.phasordb.v1.DropDamageRequest\x1a\x1f.phasordb.v1.DropDamageResponse\x12S\n" +
 	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponse\x12J\n" +
-	"\tFindProbe\x12\x1d.phasordb.v1.FindProbeRequest\x1a\x1e.phasordb.v1.FindProbeResponse\x12S\n" +
+	"\tFindProbe\x12\x1d.phasordb.v1.FindProbeRequest\x1a\x1e.phasordb.v1.FindProbeResponse\x12M\n" +
+	"\n" +
+	"CheckStore\x12\x1e.phasordb.v1.CheckStoreRequest\x1a\x1f.phasordb.v1.CheckStoreResponse\x12S\n" +
 	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponse\x12V\n" +
 	"\rCaptureRanges\x12!.phasordb.v1.CaptureRangesRequest\x1a\".phasordb.v1.CaptureRangesResponse\x12M\n" +
 	"\n" +
@@ -1084,7 +1251,7 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_storage_proto_rawDescData
 }
 
-var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*PreferRunRequest)(nil),      // 0: phasordb.v1.PreferRunRequest
 	(*PreferRunResponse)(nil),     // 1: phasordb.v1.PreferRunResponse
@@ -1101,61 +1268,65 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*MeasureStoreResponse)(nil),  // 12: phasordb.v1.MeasureStoreResponse
 	(*FindProbeRequest)(nil),      // 13: phasordb.v1.FindProbeRequest
 	(*FindProbeResponse)(nil),     // 14: phasordb.v1.FindProbeResponse
-	(*SetRetentionRequest)(nil),   // 15: phasordb.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),  // 16: phasordb.v1.SetRetentionResponse
-	(*Interval)(nil),              // 17: phasordb.v1.Interval
-	(*Stream)(nil),                // 18: phasordb.v1.Stream
-	(*CallTicket)(nil),            // 19: phasordb.v1.CallTicket
-	(*CaptureRangesRequest)(nil),  // 20: phasordb.v1.CaptureRangesRequest
-	(*BackUpDataRequest)(nil),     // 21: phasordb.v1.BackUpDataRequest
-	(*CopyRangesRequest)(nil),     // 22: phasordb.v1.CopyRangesRequest
-	(*UndoDeletionsRequest)(nil),  // 23: phasordb.v1.UndoDeletionsRequest
-	(*SetUndoPeriodRequest)(nil),  // 24: phasordb.v1.SetUndoPeriodRequest
-	(*CaptureRangesResponse)(nil), // 25: phasordb.v1.CaptureRangesResponse
-	(*BackUpDataResponse)(nil),    // 26: phasordb.v1.BackUpDataResponse
-	(*CopyRangesResponse)(nil),    // 27: phasordb.v1.CopyRangesResponse
-	(*UndoDeletionsResponse)(nil), // 28: phasordb.v1.UndoDeletionsResponse
-	(*SetUndoPeriodResponse)(nil), // 29: phasordb.v1.SetUndoPeriodResponse
+	(*CheckStoreRequest)(nil),     // 15: phasordb.v1.CheckStoreRequest
+	(*CheckStoreResponse)(nil),    // 16: phasordb.v1.CheckStoreResponse
+	(*SetRetentionRequest)(nil),   // 17: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),  // 18: phasordb.v1.SetRetentionResponse
+	(*Interval)(nil),              // 19: phasordb.v1.Interval
+	(*Stream)(nil),                // 20: phasordb.v1.Stream
+	(*CallTicket)(nil),            // 21: phasordb.v1.CallTicket
+	(*CaptureRangesRequest)(nil),  // 22: phasordb.v1.CaptureRangesRequest
+	(*BackUpDataRequest)(nil),     // 23: phasordb.v1.BackUpDataRequest
+	(*CopyRangesRequest)(nil),     // 24: phasordb.v1.CopyRangesRequest
+	(*UndoDeletionsRequest)(nil),  // 25: phasordb.v1.UndoDeletionsRequest
+	(*SetUndoPeriodRequest)(nil),  // 26: phasordb.v1.SetUndoPeriodRequest
+	(*CaptureRangesResponse)(nil), // 27: phasordb.v1.CaptureRangesResponse
+	(*BackUpDataResponse)(nil),    // 28: phasordb.v1.BackUpDataResponse
+	(*CopyRangesResponse)(nil),    // 29: phasordb.v1.CopyRangesResponse
+	(*UndoDeletionsResponse)(nil), // 30: phasordb.v1.UndoDeletionsResponse
+	(*SetUndoPeriodResponse)(nil), // 31: phasordb.v1.SetUndoPeriodResponse
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
-	17, // 0: phasordb.v1.PreferRunRequest.intervals:type_name -> phasordb.v1.Interval
+	19, // 0: phasordb.v1.PreferRunRequest.intervals:type_name -> phasordb.v1.Interval
 	8,  // 1: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
-	18, // 2: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
-	17, // 3: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
+	20, // 2: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
+	19, // 3: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
 	8,  // 4: phasordb.v1.MeasureStoreResponse.damages:type_name -> phasordb.v1.Damage
-	19, // 5: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
+	21, // 5: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
 	2,  // 6: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
 	4,  // 7: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
 	6,  // 8: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
 	9,  // 9: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
 	11, // 10: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
 	13, // 11: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
-	15, // 12: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	20, // 13: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	21, // 14: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
-	22, // 15: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
-	23, // 16: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	23, // 17: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	24, // 18: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	0,  // 19: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
-	0,  // 20: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
-	3,  // 21: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	5,  // 22: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	7,  // 23: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	10, // 24: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	12, // 25: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	14, // 26: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	16, // 27: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	25, // 28: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	26, // 29: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
-	27, // 30: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
-	28, // 31: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	28, // 32: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	29, // 33: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	1,  // 34: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
-	1,  // 35: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
-	21, // [21:36] is the sub-list for method output_type
-	6,  // [6:21] is the sub-list for method input_type
+	15, // 12: phasordb.v1.StorageService.CheckStore:input_type -> phasordb.v1.CheckStoreRequest
+	17, // 13: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	22, // 14: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
+	23, // 15: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	24, // 16: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	25, // 17: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	25, // 18: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	26, // 19: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	0,  // 20: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
+	0,  // 21: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
+	3,  // 22: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	5,  // 23: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	7,  // 24: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	10, // 25: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	12, // 26: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	14, // 27: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	16, // 28: phasordb.v1.StorageService.CheckStore:output_type -> phasordb.v1.CheckStoreResponse
+	18, // 29: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	27, // 30: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	28, // 31: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	29, // 32: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	30, // 33: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	30, // 34: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	31, // 35: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	1,  // 36: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
+	1,  // 37: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
+	22, // [22:38] is the sub-list for method output_type
+	6,  // [6:22] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1177,7 +1348,7 @@ func file_phasordb_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_storage_proto_rawDesc), len(file_phasordb_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

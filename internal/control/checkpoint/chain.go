@@ -77,7 +77,7 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State) e
 		if err := cmp.Or(err, checkFence(entries, state)); err != nil {
 			return err
 		}
-		head, isFound := FindNewest(slices.DeleteFunc(attachCopies(entries, copies), func(entry Entry) bool { return !entry.isInGeneration(state) }))
+		head, isFound := FindNewest(slices.DeleteFunc(attachCopies(entries, copies), func(entry Entry) bool { return !entry.IsInGeneration(state) }))
 		next := state
 		if isFound {
 			saved, err := c.readHead(ctx, head)

@@ -42,7 +42,8 @@ type Entry struct {
 // IsFence reports whether the object holds no state.
 func (e Entry) IsFence() bool { return e.Version.Revision == 0 }
 
-func (e Entry) isInGeneration(state *cluster.State) bool {
+// IsInGeneration reports whether the object has the cluster and the generation of state.
+func (e Entry) IsInGeneration(state *cluster.State) bool {
 	return e.Version.ClusterID == state.ClusterID && e.Version.Generation == state.Generation
 }
 
@@ -93,7 +94,7 @@ func attachCopies(entries, copies []Entry) []Entry {
 		linkName := formatLinkName(copied.Version, copied.LinkNumber)
 		index := slices.IndexFunc(entries, func(entry Entry) bool { return entry.Name == linkName })
 		if index < 0 {
-			if slices.ContainsFunc(listed, func(entry Entry) bool { return entry.isInGeneration(copied.Version) && !entry.IsFence() }) {
+			if slices.ContainsFunc(listed, func(entry Entry) bool { return entry.IsInGeneration(copied.Version) && !entry.IsFence() }) {
 				continue
 			}
 			index = len(entries)
@@ -192,7 +193,7 @@ func ReadVersion4Revision(ctx context.Context, objects objectstore.Store, state 
 		return 0, err
 	}
 	for _, entry := range entries {
-		if entry.isInGeneration(state) && entry.LinkNumber == 0 {
+		if entry.IsInGeneration(state) && entry.LinkNumber == 0 {
 			revision = max(revision, entry.Version.Revision)
 		}
 	}
@@ -233,7 +234,7 @@ func deleteObsolete(ctx context.Context, objects objectstore.Store, entries []En
 	var obsolete []string
 	for _, entry := range entries {
 		isPartOfHead := head.LinkNumber > 0 && entry.LinkNumber == head.LinkNumber
-		if entry.isInGeneration(head.Version) && compareEntries(entry, head) < 0 && !isPartOfHead {
+		if entry.IsInGeneration(head.Version) && compareEntries(entry, head) < 0 && !isPartOfHead {
 			obsolete = append(obsolete, entry.Name)
 		}
 	}

@@ -27,6 +27,9 @@ func NewTracker(getState func() *cluster.State) *Tracker {
 	return &Tracker{getState: getState, holds: map[*Hold]bool{}, nextFlush: 1, runningFlushes: map[uint64]bool{}}
 }
 
+// GetState returns the state of the node's mirror.
+func (t *Tracker) GetState() *cluster.State { return t.getState() }
+
 // Hold keeps the objects of some roots from deletion, while its journal is open.
 type Hold struct {
 	tracker *Tracker
@@ -51,6 +54,13 @@ func (h *Hold) PinRange(index uint32) *cluster.State {
 	state := h.tracker.getState()
 	h.ranges = append(h.ranges, state.Ranges[index])
 	return state
+}
+
+// PinRecord pins the root of record. It protects that root only if a later linearizable read still finds it.
+func (h *Hold) PinRecord(record *cluster.Range) {
+	h.tracker.mutex.Lock()
+	defer h.tracker.mutex.Unlock()
+	h.ranges = append(h.ranges, record)
 }
 
 // Release unpins the roots. It is idempotent.

@@ -9,8 +9,10 @@ import (
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
 // queriedPeerCount is the number of nodes that a node asks, unless it has the oldest journal.
@@ -41,7 +43,7 @@ type Confirmation struct {
 	journal      cluster.JournalID
 	// previousLocations has the digests of the locations from which the store has just moved.
 	previousLocations []string
-	move              *moveCheck
+	moves             map[*storeset.Member]*moveCheck
 
 	mutex       sync.Mutex
 	isConfirmed bool
@@ -49,7 +51,7 @@ type Confirmation struct {
 
 // NewConfirmation returns an unconfirmed Confirmation. journal is zero for a node that has none yet.
 func NewConfirmation(dependencies Dependencies, journal cluster.JournalID) *Confirmation {
-	return &Confirmation{dependencies: dependencies, journal: journal}
+	return &Confirmation{dependencies: dependencies, journal: journal, moves: map[*storeset.Member]*moveCheck{}}
 }
 
 // Answer is the reply to a FindProbe request. The caller must first wait until the
@@ -61,16 +63,37 @@ func (c *Confirmation) Answer(ctx context.Context, request *pb.FindProbeRequest)
 	if !isConfirmed {
 		return &pb.FindProbeResponse{}, nil
 	}
-	isFound, err := Probe(request.Probe).IsIn(ctx, c.dependencies.Objects)
+	isFound, err := c.findProbe(ctx, Probe(request.Probe), request.Stores)
 	return &pb.FindProbeResponse{IsConfirmed: true, IsFound: isFound}, err
+}
+
+// findProbe reports whether probe is in each of the named stores that has not left. Without names, any synchronized store counts.
+func (c *Confirmation) findProbe(ctx context.Context, probe Probe, storeNames []string) (bool, error) {
+	stores := slices.DeleteFunc(c.dependencies.Stores.SelectStores(cluster.StoreSynchronized, cluster.StoreJoining), func(store cluster.Store) bool {
+		return !slices.Contains(storeNames, store.Name)
+	})
+	if len(stores) == 0 {
+		return probe.IsIn(ctx, c.dependencies.Stores)
+	}
+	err := c.dependencies.Stores.CallEach(ctx, stores, func(ctx context.Context, member *storeset.Member) error {
+		isFound, err := probe.IsIn(ctx, member)
+		if err == nil && !isFound {
+			return objectstore.ErrNotFound
+		}
+		return err
+	})
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Attempt returns nil once the object store is confirmed.
 func (c *Confirmation) Attempt(ctx context.Context) error {
 	state := c.dependencies.ConfigStore.Snapshot()
 	// A finalization requires confirmed nodes, so it cannot end the rollback of a cluster whose store holds no chain.
-	if check := c.dependencies.CheckConditionalPut; check != nil && !state.Permits(cluster.FormatVersion5) {
-		if err := check(ctx); err != nil {
+	if !state.Permits(cluster.FormatVersion5) {
+		if err := c.dependencies.Stores.CheckConditionalPut(ctx); err != nil {
 			return err
 		}
 	}
@@ -101,7 +124,7 @@ func (c *Confirmation) Attempt(ctx context.Context) error {
 
 // HasRoot reports whether the object store has root. Unlike Attempt, it needs no write and no other node.
 func (c *Confirmation) HasRoot(ctx context.Context, root []byte) bool {
-	return c.dependencies.NewPresenceCheck().CheckRoot(ctx, root) == nil
+	return c.dependencies.NewPresenceCheck(c.dependencies.Stores).CheckRoot(ctx, root) == nil
 }
 
 // choosePeers returns all other open journals for the oldest one. Any other gets the oldest and a random few.
@@ -123,11 +146,19 @@ func (c *Confirmation) findConfirmedPeer(ctx context.Context, peers []*cluster.J
 	if len(peers) == 0 {
 		return 0, nil
 	}
-	probe, err := WriteProbe(ctx, c.dependencies.Scheduler, c.dependencies.Objects)
+	// A store that begins to join later is compared on all nodes with an open journal.
+	stores := c.dependencies.ConfigStore.Snapshot().Stores.Select(cluster.StoreSynchronized, cluster.StoreJoining)
+	probe, err := WriteProbe(ctx, c.dependencies.Scheduler, c.dependencies.Stores)
 	if err != nil {
 		return 0, err
 	}
-	defer probe.Delete(ctx, c.dependencies.Objects)
+	var storeNames []string
+	for _, store := range stores {
+		if !c.dependencies.ConfigStore.Snapshot().Stores.HasLeft(store) {
+			storeNames = append(storeNames, store.Name)
+		}
+	}
+	defer probe.Delete(ctx, c.dependencies.Stores)
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -135,7 +166,7 @@ func (c *Confirmation) findConfirmedPeer(ctx context.Context, peers []*cluster.J
 		err      error
 	}
 	calls := task.StartCalls(c.dependencies.Scheduler, len(peers), func(index int) result {
-		request := &pb.FindProbeRequest{Journal: uint64(peers[index].ID), Probe: uint64(probe)}
+		request := &pb.FindProbeRequest{Journal: uint64(peers[index].ID), Probe: uint64(probe), Stores: storeNames}
 		if isOldest {
 			request.OldestJournal = uint64(c.journal)
 		}
@@ -153,7 +184,7 @@ func (c *Confirmation) findConfirmedPeer(ctx context.Context, peers []*cluster.J
 		case next.response.IsFound:
 			return peer.ID, nil
 		case next.response.IsConfirmed:
-			return 0, c.explainMissingProbe(ctx, probe, peer)
+			return 0, c.explainMissingProbe(ctx, probe, storeNames, peer)
 		}
 	}
 	if failure.cause != nil {
@@ -162,8 +193,8 @@ func (c *Confirmation) findConfirmedPeer(ctx context.Context, peers []*cluster.J
 	return 0, nil
 }
 
-func (c *Confirmation) explainMissingProbe(ctx context.Context, probe Probe, peer *cluster.Journal) error {
-	isStored, err := probe.IsIn(ctx, c.dependencies.Objects)
+func (c *Confirmation) explainMissingProbe(ctx context.Context, probe Probe, storeNames []string, peer *cluster.Journal) error {
+	isStored, err := c.findProbe(ctx, probe, storeNames)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
@@ -50,14 +51,29 @@ type Dependencies struct {
 	Scheduler   task.Scheduler
 	Network     peer.Network
 	ConfigStore ConfigStore
-	Objects     objectstore.Store
-	// NewPresenceCheck returns a check of Objects that has no cached result.
-	NewPresenceCheck func() PresenceCheck
+	Stores      *storeset.Set
+	// NewPresenceCheck returns a check that has no cached result.
+	NewPresenceCheck func(objectstore.Store) PresenceCheck
 	Locations        LocationRegistry
-	// LocationDigest is the result of DigestLocation, or empty if Objects has no URL.
-	LocationDigest string
-	// CheckConditionalPut is checkpoint.Chain.CheckStore for Objects. It may be nil.
-	CheckConditionalPut func(context.Context) error
+}
+
+// CheckAnyStore returns nil as soon as check passes on one synchronized store. It returns ErrWrongStore only if none can ever pass.
+func CheckAnyStore(ctx context.Context, stores *storeset.Set, check storeset.Request) error {
+	failures := stores.CallAny(ctx, check)
+	for index, err := range failures {
+		if failures[index] = explainStoreError(err); !errors.Is(failures[index], ErrWrongStore) {
+			return err
+		}
+	}
+	return cmp.Or(failures...)
+}
+
+// explainStoreError returns an ErrWrongStore for a store that the node's flags lack, or that lacks its checkpoint.
+func explainStoreError(err error) error {
+	if errors.Is(err, storeset.ErrNotConfigured) || errors.Is(err, storeset.ErrOutdated) {
+		return fmt.Errorf("%w: %w; pass --object-store SITE=URL for each store that 'phasordb status' lists", ErrWrongStore, err)
+	}
+	return err
 }
 
 // RequireCheckpoint returns ErrWrongStore unless objects has a checkpoint. A
@@ -87,16 +103,29 @@ func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired 
 	return nil, fmt.Errorf("%w: it has no checkpoint; check --object-store and its mount", ErrWrongStore)
 }
 
-// CheckContents returns ErrWrongStore if objects holds data that the config store does
-// not know, which queries would silently omit, or if it lacks the latest flushes.
-// It cannot tell a current copy from the original.
+// CheckContents is CheckStoreContents for each synchronized store. It first lets one that is empty or down leave the list, if another works.
 func CheckContents(ctx context.Context, dependencies Dependencies) error {
+	stores := dependencies.Stores.SelectStores(cluster.StoreSynchronized)
+	return explainStoreError(dependencies.Stores.CallEach(ctx, stores, func(ctx context.Context, member *storeset.Member) error {
+		if len(stores) > 1 {
+			if err := member.CheckHead(ctx, dependencies.ConfigStore.Snapshot(), 0); err != nil {
+				return err
+			}
+		}
+		return CheckStoreContents(ctx, dependencies, member)
+	}))
+}
+
+// CheckStoreContents returns ErrWrongStore if objects holds data that the config store does
+// not know, which queries would silently omit, or if no store has the latest flushes.
+// It cannot tell a current copy from the original.
+func CheckStoreContents(ctx context.Context, dependencies Dependencies, objects objectstore.Store) error {
 	const advice = "run 'phasordb restore', or give a new cluster an empty --object-store"
 	state, err := configstore.CompleteState(ctx, dependencies.ConfigStore.Snapshot(), dependencies.ConfigStore.ReadState)
 	if err != nil {
 		return err
 	}
-	entries, err := listCheckpoints(ctx, dependencies.Objects, state.IsUsed(), state.Generation)
+	entries, err := listCheckpoints(ctx, objects, state.IsUsed(), state.Generation)
 	if err != nil {
 		return err
 	}
@@ -109,9 +138,9 @@ func CheckContents(ctx context.Context, dependencies Dependencies) error {
 	if !isFound {
 		return nil
 	}
-	saved, err := checkpoint.Read(ctx, dependencies.Objects, newest)
+	saved, err := checkpoint.Read(ctx, objects, newest)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return CheckContents(ctx, dependencies) // A newer one has replaced it.
+		return CheckStoreContents(ctx, dependencies, objects) // A newer one has replaced it.
 	}
 	if errors.Is(err, checkpoint.ErrDamaged) && cluster.CompareVersions(newest.Version, state) <= 0 {
 		// Only a confirmed node replaces it, so it must not block the check.
@@ -133,7 +162,7 @@ func CheckContents(ctx context.Context, dependencies Dependencies) error {
 // checkLaterRoots checks the roots of state that the store's own checkpoint, saved, lacks.
 // If one of the others is missing, the store is damaged, and a node must run to repair that.
 func checkLaterRoots(ctx context.Context, dependencies Dependencies, state, saved *cluster.State) error {
-	presence := dependencies.NewPresenceCheck()
+	presence := dependencies.NewPresenceCheck(dependencies.Stores)
 	checkRange := func(ctx context.Context, index int) error {
 		root, savedRoot := state.Ranges[index].Root, saved.Ranges[index].Root
 		if bytes.Equal(root, savedRoot) {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"net/url"
 	"path"
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -33,51 +36,81 @@ func DigestLocation(storeURL string) string {
 	return hex.EncodeToString(digest[:8])
 }
 
-// checkMovedStore requires every object of the ranges and the snapshots, if the cluster has used only other locations.
+// checkMovedStore requires every object of the ranges and the snapshots in each synchronized store at a location that the cluster has not used.
 // The objects alone cannot distinguish an interrupted copy that has the newest checkpoint from a damaged original.
 // That check can take hours, so it continues between attempts.
 func (c *Confirmation) checkMovedStore(ctx context.Context) (previousLocations []string, _ error) {
-	if c.dependencies.LocationDigest == "" {
+	members := c.listLocatedMembers()
+	if len(members) == 0 {
 		return nil, nil
 	}
 	known, err := c.dependencies.Locations.ListStoreLocations(ctx)
-	if err != nil || len(known) == 0 || slices.Contains(known, c.dependencies.LocationDigest) {
+	if err != nil || len(known) == 0 {
 		return nil, err
 	}
-	if c.move == nil {
-		c.move = &moveCheck{dependencies: c.dependencies, journal: c.journal}
+	for _, member := range members {
+		if slices.Contains(known, member.LocationDigest) {
+			continue
+		}
+		if c.moves[member] == nil {
+			c.moves[member] = &moveCheck{dependencies: c.dependencies, journal: c.journal, objects: member}
+		}
+		if err := c.moves[member].waitForResult(ctx); err != nil {
+			return nil, err
+		}
+		previousLocations = slices.DeleteFunc(slices.Clone(known), func(digest string) bool {
+			return slices.ContainsFunc(c.dependencies.Stores.ListMembers(), func(other *storeset.Member) bool { return other.LocationDigest == digest })
+		})
 	}
-	return known, c.move.waitForResult(ctx)
+	return previousLocations, nil
+}
+
+// listLocatedMembers returns the synchronized stores that have a URL.
+func (c *Confirmation) listLocatedMembers() (members []*storeset.Member) {
+	for _, store := range c.dependencies.Stores.SelectStores(cluster.StoreSynchronized) {
+		if member := c.dependencies.Stores.FindMember(store.Name); member != nil && member.LocationDigest != "" {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // RecordLocation must follow a successful Attempt, in the same task.
-func (c *Confirmation) RecordLocation(ctx context.Context) error {
-	if c.dependencies.LocationDigest == "" {
+func (c *Confirmation) RecordLocation(ctx context.Context) (err error) {
+	for _, member := range c.listLocatedMembers() {
+		recordingContext, cancel := c.dependencies.Scheduler.WithTimeout(ctx, locationRecordingTimeout)
+		err = errors.Join(err, RecordLocation(recordingContext, c.dependencies.Locations, member, c.previousLocations))
+		cancel()
+	}
+	return err
+}
+
+// RecordLocation records that member is complete at its location, and that the cluster no longer uses previousLocations.
+func RecordLocation(ctx context.Context, locations LocationRegistry, member *storeset.Member, previousLocations []string) error {
+	if member.LocationDigest == "" {
 		return nil
 	}
-	ctx, cancel := c.dependencies.Scheduler.WithTimeout(ctx, locationRecordingTimeout)
-	defer cancel()
-	known, err := c.dependencies.Locations.ListStoreLocations(ctx)
-	if err == nil && (len(c.previousLocations) > 0 || !slices.Contains(known, c.dependencies.LocationDigest)) {
-		err = c.dependencies.Locations.AddStoreLocation(ctx, c.dependencies.LocationDigest, c.previousLocations)
+	known, err := locations.ListStoreLocations(ctx)
+	if err == nil && (len(previousLocations) > 0 || !slices.Contains(known, member.LocationDigest)) {
+		err = locations.AddStoreLocation(ctx, member.LocationDigest, previousLocations)
 	}
 	if err != nil {
 		return err
 	}
-	if isUsed, err := IsUsedLocation(ctx, c.dependencies.Objects, c.dependencies.LocationDigest); isUsed || err != nil {
+	if isUsed, err := IsUsedLocation(ctx, member, member.LocationDigest); isUsed || err != nil {
 		return err
 	}
-	if err := c.dependencies.Objects.Put(ctx, locationPrefix+c.dependencies.LocationDigest, []byte{0}); err != nil || len(c.previousLocations) == 0 {
+	if err := member.Put(ctx, locationPrefix+member.LocationDigest, []byte{0}); err != nil || len(previousLocations) == 0 {
 		return err
 	}
 	var obsolete []string
-	for _, digest := range c.previousLocations {
+	for _, digest := range previousLocations {
 		obsolete = append(obsolete, locationPrefix+digest)
 	}
-	return c.dependencies.Objects.Delete(ctx, obsolete)
+	return member.Delete(ctx, obsolete)
 }
 
 // IsUsedLocation reports whether a node has confirmed objects at the location digest. Unlike the registry, that survives the loss of etcd.
 func IsUsedLocation(ctx context.Context, objects objectstore.Store, digest string) (bool, error) {
-	return hasObject(ctx, objects, locationPrefix+digest)
+	return objectstore.HasObject(ctx, objects, locationPrefix+digest)
 }

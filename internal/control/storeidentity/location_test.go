@@ -34,7 +34,7 @@ func TestMissingRootIsAcceptedOnlyAtTheLocationThatTheClusterUses(t *testing.T) 
 	locations := memoryLocations{}
 	confirmStore := func(storeURL string, objects objectstore.Store) error {
 		node := c.addNode(1, objects)
-		node.dependencies.Locations, node.dependencies.LocationDigest = locations, DigestLocation(storeURL)
+		node.dependencies.Locations, node.dependencies.Stores = locations, c.makeStores(objects, DigestLocation(storeURL))
 		if err := node.Attempt(t.Context()); err != nil {
 			return err
 		}
@@ -80,7 +80,7 @@ func confirmIncompleteCopy(t *testing.T, copyURL, missingObject string, recorded
 	for _, recorded := range recordedURLs {
 		locations[DigestLocation(recorded)] = true
 	}
-	node.dependencies.Locations, node.dependencies.LocationDigest = locations, DigestLocation(copyURL)
+	node.dependencies.Locations, node.dependencies.Stores = locations, c.makeStores(incomplete, DigestLocation(copyURL))
 	return node.Attempt(t.Context())
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -16,6 +17,7 @@ import (
 type moveCheck struct {
 	dependencies Dependencies
 	journal      cluster.JournalID
+	objects      objectstore.Store
 	// checkedRoots has the encoded roots that a run has found complete, so that the run after an outage omits them.
 	checkedRoots sync.Map
 	// finished is nil unless a run has begun. err is its result.
@@ -50,7 +52,7 @@ func (m *moveCheck) checkAllRoots(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	presence, roots := m.dependencies.NewPresenceCheck(), state.ListRoots()
+	presence, roots := m.dependencies.NewPresenceCheck(m.objects), state.ListRoots()
 	if err := m.checkRoots(ctx, presence, roots, make([][]byte, len(roots))); err != nil {
 		return err
 	}
@@ -58,7 +60,7 @@ func (m *moveCheck) checkAllRoots(ctx context.Context) error {
 		if !record.IsComplete() || series.IsBackupSnapshotName(record.Name) {
 			continue
 		}
-		snapshotRoots, err := snapshot.ReadManifest(ctx, m.dependencies.Objects, record.ID)
+		snapshotRoots, err := snapshot.ReadManifest(ctx, m.objects, record.ID)
 		if err == nil {
 			err = m.checkRoots(ctx, presence, snapshotRoots, roots)
 		}

@@ -2,7 +2,6 @@ package storeidentity
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -25,15 +24,7 @@ func WriteProbe(ctx context.Context, scheduler task.Scheduler, objects objectsto
 
 // IsIn reports whether objects has the probe.
 func (p Probe) IsIn(ctx context.Context, objects objectstore.Store) (bool, error) {
-	return hasObject(ctx, objects, p.formatName())
-}
-
-func hasObject(ctx context.Context, objects objectstore.Store, name string) (bool, error) {
-	_, err := objects.ReadAt(ctx, name, 0, 1)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
+	return objectstore.HasObject(ctx, objects, p.formatName())
 }
 
 // Delete removes the probe. If that fails, the garbage collector does.

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
@@ -31,10 +32,16 @@ type testCluster struct {
 func (c *testCluster) Snapshot() *cluster.State                          { return c.state }
 func (c *testCluster) ReadState(context.Context) (*cluster.State, error) { return c.state, nil }
 
+func (c *testCluster) Watch() (*cluster.State, <-chan struct{}) { return c.state, nil }
+
+func (c *testCluster) makeStores(objects objectstore.Store, locationDigest string) *storeset.Set {
+	return storeset.New(task.System, c, "", storeset.Config{Objects: objects, LocationDigest: locationDigest})
+}
+
 func (c *testCluster) makeDependencies(objects objectstore.Store) Dependencies {
 	return Dependencies{
-		Scheduler: task.System, Network: c, ConfigStore: c, Objects: objects,
-		NewPresenceCheck: func() PresenceCheck { return tree.NewPresenceCheck(objects) },
+		Scheduler: task.System, Network: c, ConfigStore: c, Stores: c.makeStores(objects, ""),
+		NewPresenceCheck: func(objects objectstore.Store) PresenceCheck { return tree.NewPresenceCheck(objects) },
 	}
 }
 

@@ -30,13 +30,8 @@ func (c *Cluster) StartAdditional(name, template string, flags map[string]string
 	values["--peers"] = name + "=" + values["--peer-listen"] // A coordinator is a config store of its own.
 	maps.DeleteFunc(values, func(flag, _ string) bool { return !slices.Contains(process.Args, flag) })
 	maps.Copy(values, flags)
-	process.Args = slices.Clone(process.Args)
 	for flag, value := range values {
-		if index := slices.Index(process.Args, flag); index >= 0 {
-			process.Args[index+1] = value
-		} else {
-			process.Args = append(process.Args, flag, value)
-		}
+		process.setFlag(flag, value)
 	}
 	process.Name, process.PID, process.DataDirectory = name, 0, values["--data-dir"]
 	process.Location = cluster.Location(cmp.Or(values["--location"], location))
@@ -48,4 +43,23 @@ func (c *Cluster) StartAdditional(name, template string, flags map[string]string
 	c.supervisors = append(c.supervisors, added)
 	c.supervisorsMutex.Unlock()
 	return added.start()
+}
+
+// SetFlag replaces or adds a flag for the next start of the process name.
+func (p *ProcessSet) SetFlag(name, flag, value string) error {
+	return p.apply(name, func(s *supervisor) error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.description.setFlag(flag, value)
+		return nil
+	})
+}
+
+func (p *Process) setFlag(flag, value string) {
+	p.Args = slices.Clone(p.Args)
+	if index := slices.Index(p.Args, flag); index >= 0 {
+		p.Args[index+1] = value
+	} else {
+		p.Args = append(p.Args, flag, value)
+	}
 }

@@ -57,7 +57,7 @@ type Config struct {
 	JournalGroupSize  int
 	RangeCount        int
 
-	// ObjectStoreURL defaults to a directory in DataDirectory.
+	// ObjectStoreURL is one URL, or a result of FormatSiteStores. It defaults to a directory in DataDirectory for each full site.
 	ObjectStoreURL string
 	// ExtraArgs is appended to the command lines of each role.
 	ExtraArgs map[Role][]string
@@ -84,8 +84,25 @@ type Config struct {
 	URL string
 }
 
-func (c Config) getObjectStoreURL() string {
-	return cmp.Or(c.ObjectStoreURL, FileURL(filepath.Join(c.DataDirectory, ObjectDirectoryName)))
+func (c Config) getObjectStoreURL(sites Sites) string {
+	directory := filepath.Join(c.DataDirectory, ObjectDirectoryName)
+	if sites.Count < 2 {
+		return cmp.Or(c.ObjectStoreURL, FileURL(directory))
+	}
+	var storeURLs []string
+	for index := range sites.GetFullSiteCount() {
+		storeURLs = append(storeURLs, FileURL(directory+"-"+SiteName(index)))
+	}
+	return cmp.Or(c.ObjectStoreURL, FormatSiteStores(storeURLs...))
+}
+
+// FormatSiteStores returns the value of --object-store for a store in each of the first sites.
+func FormatSiteStores(storeURLs ...string) string {
+	fields := make([]string, len(storeURLs))
+	for index, storeURL := range storeURLs {
+		fields[index] = SiteName(index) + "=" + storeURL
+	}
+	return strings.Join(fields, " ")
 }
 
 // Description is the content of cluster.json.
@@ -139,6 +156,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		if err := cluster.runConfigStoreCommand(ctx, "finalize", "--ignore-unreachable", "--wait", "1m"); err != nil {
 			return nil, errors.Join(err, ctx.Err(), cluster.KillAll())
 		}
+	}
+	if err := cluster.waitForObjectStores(ctx); err != nil {
+		return nil, errors.Join(err, cluster.KillAll())
 	}
 	if err := cluster.setPublished(true); err != nil {
 		return nil, errors.Join(err, cluster.KillAll())

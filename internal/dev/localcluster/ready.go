@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -29,7 +30,7 @@ const (
 // restarts processes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	tlsConfig := c.credentials.Identity.NewMutualConfig()
-	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), tlsConfig))
+	store, err := c.openConfigStore()
 	if err != nil {
 		return err
 	}
@@ -66,6 +67,30 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) openConfigStore() (*configstore.Store, error) {
+	return configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), c.credentials.Identity.NewMutualConfig()))
+}
+
+// waitForObjectStores returns once the store of each site is synchronized, or after storeJoinTimeout, because the cluster works without that.
+func (c *Cluster) waitForObjectStores(ctx context.Context) error {
+	const storeJoinTimeout = 15 * time.Second
+	storeCount := len(strings.Fields(c.config.getObjectStoreURL(c.Sites())))
+	if storeCount == 1 {
+		return nil
+	}
+	store, err := c.openConfigStore()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	waitContext, cancel := context.WithTimeout(ctx, storeJoinTimeout)
+	defer cancel()
+	if store.Load(waitContext) == nil {
+		_, _ = store.WaitUntil(waitContext, func(state *cluster.State) bool { return len(state.Stores.Select(cluster.StoreSynchronized)) == storeCount })
+	}
+	return ctx.Err()
 }
 
 func (c *Cluster) isRestarting() bool {

@@ -85,7 +85,7 @@ func (c *Cluster) restoreConfigStore(ctx context.Context, args ...string) error 
 			return err
 		}
 	}
-	args = append([]string{"restore", "--object-store", c.config.getObjectStoreURL()}, args...)
+	args = append([]string{"restore", "--object-store", c.config.getObjectStoreURL(c.Sites())}, args...)
 	return c.runConfigStoreCommand(ctx, args...)
 }
 

@@ -133,7 +133,7 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 				"--member", strconv.Itoa(member), "--group-size", strconv.Itoa(l.JournalGroupSize), "--etcd", etcd)
 		}
 	}
-	objectStore := config.getObjectStoreURL()
+	objectStore := config.getObjectStoreURL(l.Sites)
 	for index := range l.NodeCount {
 		add(RoleNode, index, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
 	}

@@ -49,6 +49,9 @@ const (
 	// StorageServiceFindProbeProcedure is the fully-qualified name of the StorageService's FindProbe
 	// RPC.
 	StorageServiceFindProbeProcedure = "/phasordb.v1.StorageService/FindProbe"
+	// StorageServiceCheckStoreProcedure is the fully-qualified name of the StorageService's CheckStore
+	// RPC.
+	StorageServiceCheckStoreProcedure = "/phasordb.v1.StorageService/CheckStore"
 	// StorageServiceSetRetentionProcedure is the fully-qualified name of the StorageService's
 	// SetRetention RPC.
 	StorageServiceSetRetentionProcedure = "/phasordb.v1.StorageService/SetRetention"
@@ -92,6 +95,8 @@ type StorageServiceClient interface {
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
 	// FindProbe tells whether the caller and the node use the same object store.
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
+	// CheckStore tests the node's access to one of several object stores.
+	CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error)
 	// SetRetention changes the retention of the whole cluster.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
@@ -159,6 +164,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("FindProbe")),
 			connect.WithClientOptions(opts...),
 		),
+		checkStore: connect.NewClient[pb.CheckStoreRequest, pb.CheckStoreResponse](
+			httpClient,
+			baseURL+StorageServiceCheckStoreProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CheckStore")),
+			connect.WithClientOptions(opts...),
+		),
 		setRetention: connect.NewClient[pb.SetRetentionRequest, pb.SetRetentionResponse](
 			httpClient,
 			baseURL+StorageServiceSetRetentionProcedure,
@@ -224,6 +235,7 @@ type storageServiceClient struct {
 	dropDamage       *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
 	measureStore     *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
 	findProbe        *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
+	checkStore       *connect.Client[pb.CheckStoreRequest, pb.CheckStoreResponse]
 	setRetention     *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
 	captureRanges    *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
 	backUpData       *connect.Client[pb.BackUpDataRequest, pb.BackUpDataResponse]
@@ -283,6 +295,15 @@ func (c *storageServiceClient) MeasureStore(ctx context.Context, req *pb.Measure
 // FindProbe calls phasordb.v1.StorageService.FindProbe.
 func (c *storageServiceClient) FindProbe(ctx context.Context, req *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
 	response, err := c.findProbe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckStore calls phasordb.v1.StorageService.CheckStore.
+func (c *storageServiceClient) CheckStore(ctx context.Context, req *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
+	response, err := c.checkStore.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -384,6 +405,8 @@ type StorageServiceHandler interface {
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
 	// FindProbe tells whether the caller and the node use the same object store.
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
+	// CheckStore tests the node's access to one of several object stores.
+	CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error)
 	// SetRetention changes the retention of the whole cluster.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
@@ -445,6 +468,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		StorageServiceFindProbeProcedure,
 		svc.FindProbe,
 		connect.WithSchema(storageServiceMethods.ByName("FindProbe")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceCheckStoreHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCheckStoreProcedure,
+		svc.CheckStore,
+		connect.WithSchema(storageServiceMethods.ByName("CheckStore")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storageServiceSetRetentionHandler := connect.NewUnaryHandlerSimple(
@@ -515,6 +544,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceMeasureStoreHandler.ServeHTTP(w, r)
 		case StorageServiceFindProbeProcedure:
 			storageServiceFindProbeHandler.ServeHTTP(w, r)
+		case StorageServiceCheckStoreProcedure:
+			storageServiceCheckStoreHandler.ServeHTTP(w, r)
 		case StorageServiceSetRetentionProcedure:
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
 		case StorageServiceCaptureRangesProcedure:
@@ -564,6 +595,10 @@ func (UnimplementedStorageServiceHandler) MeasureStore(context.Context, *pb.Meas
 
 func (UnimplementedStorageServiceHandler) FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.FindProbe is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CheckStore is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {

@@ -82,7 +82,8 @@ func listObjects(ctx context.Context, objects objectstore.Store, filter series.A
 func (o object) readMatches(ctx context.Context, objects objectstore.Store, filter series.AuditFilter) ([]series.AuditEntry, error) {
 	var content []byte
 	var err error
-	admission.WaitForIO(ctx, func() { content, err = objects.ReadAt(ctx, o.Name, 0, int(o.Size)) })
+	checked := objectstore.WithCheck(ctx, func(content []byte) bool { return computeDigest(content) == o.digest })
+	admission.WaitForIO(ctx, func() { content, err = objects.ReadAt(checked, o.Name, 0, int(o.Size)) })
 	if err != nil {
 		return nil, err
 	}

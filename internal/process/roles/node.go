@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/clusterstatus"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/gateway/httpapi"
 	"github.com/phasordb/phasordb/internal/gateway/web"
@@ -35,21 +36,21 @@ import (
 // maxApplyWorkers bounds node.Config.ApplyWorkerCount. See journal/decisions/deferred-apply.md.
 const maxApplyWorkers = 4
 
-// RunNode runs a storage node on objects. It sets config.Address, config.Location and config.ApplyWorkerCount.
+// RunNode runs a storage node on stores. It sets config.Address, config.Location and config.ApplyWorkerCount.
 // When ctx ends, it hands its ranges to other nodes and returns.
-func RunNode(ctx context.Context, env *server.Environment, objects objectstore.Store, organizations httpapi.InfluxOrganizations, config node.Config) error {
+func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Config, organizations httpapi.InfluxOrganizations, config node.Config) error {
 	config.Address = env.Address
 	config.Location = env.Location
 	config.ApplyWorkerCount = min(runtime.GOMAXPROCS(0)/2, maxApplyWorkers)
 	component, err := node.Open(ctx, node.Dependencies{
-		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Objects: objects,
+		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Stores: stores,
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) node.TreeStore {
 			return tree.NewStore(objects, cacheBytes)
 		},
-		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
-		OpenBackupStore:  backends.Open,
-		EncodeParquet:    table.EncodeParquet,
-		FinishRequests:   env.FinishRequests,
+		NewStoreCheck:   func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		OpenBackupStore: backends.Open,
+		EncodeParquet:   table.EncodeParquet,
+		FinishRequests:  env.FinishRequests,
 	}, config)
 	if err != nil {
 		return err
@@ -60,7 +61,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 	}
 	defer api.close()
 	serveNode(env, component, config)
-	serveAuditLog(env, component, objects)
+	serveAuditLog(env, component, component.GetObjectStore())
 	if err := checkAdvertisedAddress(ctx, env); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/salvage"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/maintenance"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
@@ -50,7 +51,7 @@ type Dependencies struct {
 	Scheduler   task.Scheduler
 	Network     peer.Network
 	ConfigStore snapshot.ConfigStore
-	Objects     objectstore.Store
+	Objects     *storeset.Set
 	// Trees shares the cache of the node's queries, unlike the results of NewTreeStore.
 	Trees        TreeStore
 	NewTreeStore func(objectstore.Store) databackup.TreeStore
@@ -72,7 +73,7 @@ type Service struct {
 	scheduler      task.Scheduler
 	network        peer.Network
 	configStore    snapshot.ConfigStore
-	objects        objectstore.Store
+	objects        *storeset.Set
 	trees          TreeStore
 	pins           *gc.Tracker
 	address        string

@@ -29,7 +29,7 @@ func (s *Service) VerifyRange(ctx context.Context, request *pb.VerifyRangeReques
 		return nil, err
 	}
 	if request.Snapshot != 0 {
-		return s.verifySnapshot(ctx, request)
+		return s.verifyEachStore(ctx, func(ctx context.Context) (*pb.VerifyRangeResponse, error) { return s.verifySnapshot(ctx, request) })
 	}
 	if rangeCount := len(s.configStore.Snapshot().Ranges); int(request.Range) >= rangeCount {
 		return nil, series.Errorf(series.CodeInvalid, "verify range %d: the cluster has %d ranges", request.Range, rangeCount)
@@ -41,12 +41,28 @@ func (s *Service) VerifyRange(ctx context.Context, request *pb.VerifyRangeReques
 		return s.forwardVerification(ctx, state, request)
 	}
 	root := state.Ranges[request.Range].Root
-	result := tree.Verification{SkipsLeaves: request.SkipLeaves}
-	if err := s.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
+	return s.verifyEachStore(ctx, func(ctx context.Context) (*pb.VerifyRangeResponse, error) {
+		result := tree.Verification{SkipsLeaves: request.SkipLeaves}
+		if err := s.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
+			return nil, err
+		}
+		response := &pb.VerifyRangeResponse{DamageDigest: result.ComputeDigest(), RepairSavesLeaves: true}
+		addVerification(response, &result)
+		return response, nil
+	})
+}
+
+// verifyEachStore returns the last response. Each has the damage that no store can repair.
+func (s *Service) verifyEachStore(ctx context.Context, verify func(context.Context) (*pb.VerifyRangeResponse, error),
+) (response *pb.VerifyRangeResponse, _ error) {
+	repairedCount, err := s.objects.VerifyEach(ctx, func(ctx context.Context) (err error) {
+		response, err = verify(ctx)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	response := &pb.VerifyRangeResponse{DamageDigest: result.ComputeDigest(), RepairSavesLeaves: true}
-	addVerification(response, &result)
+	response.RepairedObjectCount = repairedCount
 	return response, nil
 }
 
@@ -73,8 +89,21 @@ func (s *Service) forwardVerification(
 	return response, transport.FromRPCError(err)
 }
 
-// MeasureStore implements peer.Node.
+// MeasureStore implements peer.Node. Of several stores, it describes the largest.
 func (s *Service) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
+	largest := new(pb.MeasureStoreResponse)
+	repairedCount, err := s.objects.VerifyEach(ctx, func(ctx context.Context) error {
+		response, err := s.measureStore(ctx, request)
+		if err == nil && response.SizeBytes >= largest.SizeBytes {
+			largest = response
+		}
+		return err
+	})
+	largest.RepairedObjectCount = repairedCount
+	return largest, err
+}
+
+func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	response := new(pb.MeasureStoreResponse)
 	var unchecked []string
 	checkIndexes := func() error {

@@ -37,15 +37,16 @@ func (s *Service) runGarbageCollector(ctx context.Context, owner Owner) {
 	config := gc.Config{
 		Interval:        max(min(s.FlushInterval, maxCollectionInterval), minMaintenanceInterval),
 		CompactionDelay: s.FlushInterval,
-		BeforeDelete:    s.SaveState,
+		BeforeDelete:    s.Objects.SaveCheckpoint,
 		AfterCycle:      s.Diagnostics.RecordCollection,
 	}
 	defer config.AfterCycle(nil) // Another node takes the collection over.
 	s.Scheduler.Go(func() { s.runCheckpoints(ctx, config.Interval) })
 	s.Scheduler.Go(func() { s.runRegistryCopy(ctx, config.Interval) })
 	s.Scheduler.Go(func() { gc.CollectOrphans(ctx, s.Scheduler, s.Objects) })
+	objects := s.Objects.GetCollectorView()
 	collector := gc.New(gc.Dependencies{
-		Scheduler: s.Scheduler, Objects: s.Objects, Trees: s.NewTreeStore(s.Objects, gc.CacheBytes),
+		Scheduler: s.Scheduler, Objects: objects, Trees: s.NewTreeStore(objects, gc.CacheBytes),
 		Cluster: gc.RemoteCluster{StateReader: markedStateReader{s.ConfigStore}, Scheduler: s.Scheduler, Network: s.Network},
 	}, config)
 	defer collector.Close()
@@ -89,7 +90,8 @@ func (s *Service) runRegistryCopy(ctx context.Context, interval time.Duration) {
 func (s *Service) reclaimSnapshots(ctx context.Context, journal cluster.JournalID, interval time.Duration,
 	readSavedState func(context.Context) (*cluster.State, error),
 ) {
-	trees := s.NewTreeStore(s.Objects, 0)
+	objects := s.Objects.GetCollectorView()
+	trees := s.NewTreeStore(objects, 0)
 	hintDifferences := func(ctx context.Context, roots, bases [][]byte) error {
 		objectPrefix, settle := s.Pins.BeginFlush(journal)
 		settle() // It stores no root, and a long comparison must not delay the collection of later flushes.
@@ -98,6 +100,7 @@ func (s *Service) reclaimSnapshots(ctx context.Context, journal cluster.JournalI
 	reclaimer := snapshot.Reclaimer{
 		Dependencies: s.Snapshots.Dependencies, ReadSavedState: readSavedState, HintDifferences: hintDifferences,
 	}
+	reclaimer.Objects = objects
 	reclaimer.Run(ctx, interval)
 }
 

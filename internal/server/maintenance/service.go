@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/diagnostics"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
@@ -52,7 +53,7 @@ type Dependencies struct {
 	Scheduler   task.Scheduler
 	Network     peer.Network
 	ConfigStore ConfigStore
-	Objects     objectstore.Store
+	Objects     *storeset.Set
 	// Trees shares the cache of the node's queries, unlike the results of NewTreeStore.
 	Trees        TreeStore
 	NewTreeStore func(objects objectstore.Store, cacheBytes int64) TreeStore
@@ -61,8 +62,6 @@ type Dependencies struct {
 	Diagnostics  *diagnostics.Recorder
 	// GetOwner fails while the node has no open journal.
 	GetOwner func() (Owner, error)
-	// SaveState stores a checkpoint of a complete state.
-	SaveState func(context.Context, *cluster.State) error
 	// SaveRevision returns once a checkpoint has at least revision.
 	SaveRevision  func(ctx context.Context, revision int64) error
 	FlushInterval time.Duration

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -23,6 +24,8 @@ type constantStateReader struct{ state *cluster.State }
 
 func (r constantStateReader) Snapshot() *cluster.State { return r.state }
 
+func (r constantStateReader) Watch() (*cluster.State, <-chan struct{}) { return r.state, nil }
+
 func (r constantStateReader) ReadState(context.Context) (*cluster.State, error) { return r.state, nil }
 
 func TestGroupIsAnnouncedAgainAfterACanceledDrain(t *testing.T) {
@@ -31,12 +34,12 @@ func TestGroupIsAnnouncedAgainAfterACanceledDrain(t *testing.T) {
 	member := &cluster.Replica{ID: cluster.ReplicaID{Group: "a"}, GroupSize: 1, Address: "host:1", DiskID: 1, Revision: 2, Draining: true}
 	state.Replicas[member.ID], state.Revision = member, 2
 	require.NoError(t, checkpoint.Save(t.Context(), objects, state))
-	n := &Node{scheduler: task.System, objects: objects, addresses: new(addressRecorder), announcedGroup: "a", announcedRevision: 1}
+	n := &Node{scheduler: task.System, objects: storeset.New(task.System, constantStateReader{state}, "", storeset.Config{Objects: objects}), addresses: new(addressRecorder), announcedGroup: "a", announcedRevision: 1}
 	n.configStore = struct{ ConfigStore }{} // A complete state needs no read.
 	n.rootSaver = newRootSaver(n)
 	n.identity = storeidentity.Dependencies{
-		Scheduler: task.System, ConfigStore: constantStateReader{state}, Objects: objects,
-		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		Scheduler: task.System, ConfigStore: constantStateReader{state}, Stores: n.objects,
+		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 	}
 	member.Draining, member.Revision, state.Revision = false, 3, 3
 	require.NoError(t, n.announceGroup(t.Context(), state, "a"))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
@@ -84,11 +85,11 @@ func (f *fixture) startNode() {
 	ctx, stop := context.WithCancel(f.t.Context())
 	objects := refusingStore{memory.New(), &f.refusesPuts, &f.refusesReads}
 	opened, err := Open(ctx, Dependencies{
-		Scheduler: task.System, Network: f.journal, ConfigStore: f.configStore, Objects: objects,
+		Scheduler: task.System, Network: f.journal, ConfigStore: f.configStore, Stores: []storeset.Config{{Objects: objects}},
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) TreeStore {
 			return tree.NewStore(objects, cacheBytes)
 		},
-		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		NewStoreCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 	}, Config{Name: "node", FlushInterval: time.Hour, FlushQuotaPercent: 100, BufferLimitBytes: 1 << 20, CacheBytes: 1 << 20})
 	require.NoError(f.t, err)
 	f.node, f.stop = opened, stop

@@ -66,6 +66,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 
 	n.scheduler.Go(inc.followState)
 	n.scheduler.Go(func() { n.runFlushCheckpoints(inc) })
+	n.scheduler.Go(func() { n.runStoreTasks(inc) })
 	n.scheduler.Go(func() { n.recordFormerNames(inc); n.recordOwnStatusStreams(inc) })
 	n.scheduler.Go(func() { inc.health.RunLoops(inc.ctx) })
 	n.scheduler.Go(func() { inc.health.RunTrial(inc.ctx, inc.writer) })

@@ -22,6 +22,8 @@ import (
 	"github.com/phasordb/phasordb/internal/control/placement"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/control/storesync"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
@@ -54,8 +56,8 @@ type Config struct {
 	// Address is where clients and other servers reach the node.
 	Address  string
 	Location cluster.Location
-	// StoreLocationDigest is storeidentity.Dependencies.LocationDigest.
-	StoreLocationDigest string
+	// StoreCopyBytesPerSecond is storesync.Dependencies.CopyBytesPerSecond.
+	StoreCopyBytesPerSecond int64
 	// JournalGroup is empty to spread the nodes over the groups.
 	JournalGroup  string
 	FlushInterval time.Duration
@@ -94,6 +96,7 @@ type ConfigStore interface {
 
 // TreeStore is the part of *tree.Store that a node and its garbage collector use.
 type TreeStore interface {
+	storesync.TreeStore
 	flush.TreeWriter
 	admin.TreeStore
 	maintenance.TreeStore
@@ -107,9 +110,12 @@ type Dependencies struct {
 	Scheduler task.Scheduler
 	Network   peer.Network
 	// ConfigStore is loaded by Open.
-	ConfigStore      ConfigStore
+	ConfigStore   ConfigStore
+	Stores        []storeset.Config
+	NewTreeStore  func(objects objectstore.Store, cacheBytes int64) TreeStore
+	NewStoreCheck func(objectstore.Store) storeidentity.PresenceCheck
+	// Objects and NewPresenceCheck replace Stores and NewStoreCheck for a single store.
 	Objects          objectstore.Store
-	NewTreeStore     func(objects objectstore.Store, cacheBytes int64) TreeStore
 	NewPresenceCheck func() storeidentity.PresenceCheck
 	// OpenBackupStore is backends.Open.
 	OpenBackupStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
@@ -128,7 +134,8 @@ type Node struct {
 	scheduler      task.Scheduler
 	network        peer.Network
 	configStore    ConfigStore
-	objects        objectstore.Store
+	objects        *storeset.Set
+	storeSync      *storesync.Service
 	identity       storeidentity.Dependencies
 	finishRequests func(context.Context)
 
@@ -159,18 +166,22 @@ type Node struct {
 
 // Open loads the config store and checks the object store. The node owns no range before Run.
 func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node, error) {
+	if dependencies.Objects != nil {
+		dependencies.Stores = []storeset.Config{{Objects: dependencies.Objects}}
+		dependencies.NewStoreCheck = func(objectstore.Store) storeidentity.PresenceCheck { return dependencies.NewPresenceCheck() }
+	}
 	n := &Node{
 		config: config, scheduler: dependencies.Scheduler, network: dependencies.Network,
-		configStore: dependencies.ConfigStore, objects: dependencies.Objects,
+		configStore:    dependencies.ConfigStore,
+		objects:        storeset.New(dependencies.Scheduler, dependencies.ConfigStore, string(config.Location.GetSite()), dependencies.Stores...),
 		finishRequests: dependencies.FinishRequests,
 		diagnostics:    diagnostics.NewRecorder(dependencies.Scheduler),
 	}
 	n.identity = storeidentity.Dependencies{
-		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
-		NewPresenceCheck: dependencies.NewPresenceCheck, Locations: n.configStore, LocationDigest: config.StoreLocationDigest,
+		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects,
+		NewPresenceCheck: dependencies.NewStoreCheck, Locations: n.configStore,
 	}
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
-	n.identity.CheckConditionalPut = n.rootSaver.chain.CheckStore
 	n.admission = admission.SelectController(ctx, n.scheduler)
 	n.channels.Scheduler = n.scheduler
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
@@ -178,6 +189,11 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
 	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
 	n.connectAdministration(dependencies)
+	n.storeSync = storesync.NewService(storesync.Dependencies{
+		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects, Pins: n.pins,
+		NewTreeStore: func(objects objectstore.Store) storesync.TreeStore { return dependencies.NewTreeStore(objects, 0) },
+		NodeName:     config.Name, CopyBytesPerSecond: config.StoreCopyBytesPerSecond,
+	})
 	n.configStore.LimitMirror()
 	if err := n.configStore.Load(ctx); err != nil {
 		return nil, err
@@ -197,6 +213,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.diagnostics.StartProbes(ctx, n.configStore.WaitForQuorum, n.probeObjectStore, n.probeStoreWrite)
+	n.scheduler.Go(func() { n.storeSync.RunExclusions(ctx) })
 	n.maintenance.Start(ctx)
 	for ctx.Err() == nil {
 		if err := n.runIncarnation(ctx); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/storegate"
@@ -21,24 +22,68 @@ const (
 	earlyProbeTimeout = 500 * time.Millisecond
 )
 
+// selectFirstStore waits until it knows which of several stores a cluster uses that lists none.
+func (n *Node) selectFirstStore(ctx context.Context) error {
+	for len(n.objects.ListMembers()) > 1 {
+		checkContext, cancel := n.scheduler.WithTimeout(ctx, checkpointTimeout)
+		knownDigests, err := n.configStore.ListStoreLocations(checkContext)
+		if err == nil {
+			err = n.objects.SelectFirst(checkContext, knownDigests)
+		}
+		cancel()
+		if err == nil || errors.Is(err, storeset.ErrAmbiguous) {
+			return err
+		}
+		slog.Error("cannot find the object store that the cluster uses", "error", err)
+		if !n.scheduler.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// GetObjectStore returns the cluster's object stores as one.
+func (n *Node) GetObjectStore() objectstore.Store { return n.objects }
+
+// CheckStore implements peer.Node.
+func (n *Node) CheckStore(ctx context.Context, request *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
+	return n.storeSync.CheckStore(ctx, request)
+}
+
+// runStoreTasks repairs objects, and on the oldest node readmits stores, once inc has confirmed its stores.
+func (n *Node) runStoreTasks(inc *incarnation) {
+	if inc.storeGate.WaitUntilConfirmed(inc.ctx) != nil {
+		return
+	}
+	n.scheduler.Go(func() { n.objects.RunRepairs(inc.ctx) })
+	if _, err := n.configStore.WaitUntil(inc.ctx, func(state *cluster.State) bool { return state.IsOldestOpen(inc.journal.ID) }); err == nil {
+		n.storeSync.RunJoins(inc.ctx, inc.journal.ID)
+	}
+}
+
 // checkObjectStore refuses a wrong object store before the node can receive ranges.
 // It is not conclusive: confirmObjectStore is.
 func (n *Node) checkObjectStore(ctx context.Context) error {
+	if err := n.selectFirstStore(ctx); err != nil {
+		return err
+	}
 	for {
 		checkContext, cancel := n.scheduler.WithTimeout(ctx, checkpointTimeout)
-		err := storeidentity.CheckContents(checkContext, n.identity)
-		if err == nil {
-			// Other failures do not delay the start, because the confirmation or the first link repeats this check.
-			if conditionError := n.rootSaver.chain.CheckStore(checkContext); errors.Is(conditionError, objectstore.ErrNoConditionalPut) {
-				cancel()
-				return conditionError
+		err := storeidentity.CheckAnyStore(checkContext, n.objects, func(ctx context.Context, member *storeset.Member) error {
+			if err := storeidentity.CheckStoreContents(ctx, n.identity, member); err != nil {
+				return err
 			}
-		}
+			// Other failures do not delay the start, because the confirmation or the first link repeats this check.
+			if err := member.Chain.CheckStore(ctx); errors.Is(err, objectstore.ErrNoConditionalPut) {
+				return err
+			}
+			return nil
+		})
 		cancel()
 		if err == nil {
 			break
 		}
-		if errors.Is(err, storeidentity.ErrWrongStore) {
+		if errors.Is(err, storeidentity.ErrWrongStore) || errors.Is(err, objectstore.ErrNoConditionalPut) {
 			return err
 		}
 		slog.Error("cannot check that the object store belongs to this cluster", "error", err)

@@ -23,7 +23,7 @@ func (n *Node) connectAdministration(dependencies Dependencies) {
 				return dependencies.NewTreeStore(objects, cacheBytes)
 			},
 			Snapshots: snapshots, Diagnostics: n.diagnostics, GetOwner: func() (maintenance.Owner, error) { return n.getOwner() },
-			SaveState: n.rootSaver.chain.Save, SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
+			SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
 		})
 		return n.maintenance
 	}

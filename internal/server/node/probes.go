@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -46,7 +47,9 @@ func (n *Node) probeJournal(ctx context.Context) error {
 
 func (n *Node) probeObjectStore(ctx context.Context) error {
 	isUsed := n.configStore.Snapshot().IsUsed()
-	err := storeidentity.RequireCheckpoint(n.observeThrottling(ctx), n.objects)
+	err := storeidentity.CheckAnyStore(n.observeThrottling(ctx), n.objects, func(ctx context.Context, member *storeset.Member) error {
+		return storeidentity.RequireCheckpoint(ctx, member)
+	})
 	if errors.Is(err, storeidentity.ErrWrongStore) && !isUsed {
 		return nil
 	}

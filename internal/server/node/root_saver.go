@@ -13,8 +13,7 @@ import (
 // rootSaver makes committed changes survive a restore of the config store, which lets the replicas free their records.
 // It is safe for concurrent use.
 type rootSaver struct {
-	node  *Node
-	chain *checkpoint.Chain
+	node *Node
 	// saving has one token, so that concurrent callers share a checkpoint.
 	saving task.Semaphore
 	// savedRevision is that of a checkpoint in the object store. A node does not outlive its generation.
@@ -22,7 +21,7 @@ type rootSaver struct {
 }
 
 func newRootSaver(n *Node) *rootSaver {
-	return &rootSaver{node: n, chain: checkpoint.NewChain(n.scheduler, n.objects), saving: n.scheduler.NewSemaphore(1)}
+	return &rootSaver{node: n, saving: n.scheduler.NewSemaphore(1)}
 }
 
 // saveRoot returns once a checkpoint has the present root of an owned range, or a later one.
@@ -64,10 +63,10 @@ func (s *rootSaver) findOrSaveCheckpoint(ctx context.Context, requiredRevision i
 			return 0, err
 		}
 		if !state.Permits(cluster.FormatVersion5) {
-			return state.Revision, s.chain.Save(ctx, state)
+			return state.Revision, s.node.objects.SaveCheckpoint(ctx, state)
 		}
 	}
-	return s.node.configStore.AdvanceCheckpointedRevision(ctx, requiredRevision, s.chain.Save)
+	return s.node.configStore.AdvanceCheckpointedRevision(ctx, requiredRevision, s.node.objects.SaveCheckpoint)
 }
 
 // WaitUntilStoreConfirmed must precede a change to the object store from outside an incarnation.
@@ -92,5 +91,5 @@ func (n *Node) saveCompleteState(ctx context.Context, state *cluster.State) erro
 	if err != nil {
 		return err
 	}
-	return n.rootSaver.chain.Save(ctx, state)
+	return n.objects.SaveCheckpoint(ctx, state)
 }

@@ -170,6 +170,10 @@ func (r remoteServer) MeasureStore(
 	return callNode(ctx, r, peer.Node.MeasureStore, request)
 }
 
+func (r remoteServer) CheckStore(ctx context.Context, request *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
+	return callNode(ctx, r, peer.Node.CheckStore, request)
+}
+
 func (r remoteServer) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
 	return callNode(ctx, r, peer.Node.FindProbe, request)
 }

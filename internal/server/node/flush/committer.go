@@ -124,6 +124,7 @@ func (c *Committer) flushTrees(
 	}
 	objectPrefix, settle := c.config.Pins.BeginFlush(c.config.JournalID)
 	defer settle()
+	joinCount := c.config.Pins.GetState().Stores.JoinCount
 	hold := c.config.Pins.NewHold(c.config.JournalID)
 	defer hold.Release()
 	inputs, now := make([]tree.RangeUpdate, len(updates)), c.config.TakeStamp()
@@ -150,7 +151,7 @@ func (c *Committer) flushTrees(
 		CheckStore: func() error { return c.config.StoreGate.RequireReadable(ctx) },
 	}
 	if work.isEmpty() {
-		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, recordMarks, work) }
+		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, recordMarks, work, joinCount) }
 	}
 	storeContext := objectstore.WithThrottlingObserver(ctx, c.config.Health.RecordThrottling)
 	roots, err := c.config.Trees.FlushWithHooks(storeContext, objectPrefix, inputs, hooks)
@@ -158,7 +159,7 @@ func (c *Committer) flushTrees(
 	if err != nil && !isPartial {
 		return nil, err
 	}
-	if err := c.commitRoots(ctx, updates, roots, recordMarks, work); err != nil {
+	if err := c.commitRoots(ctx, updates, roots, recordMarks, work, joinCount); err != nil {
 		return nil, err
 	}
 	for _, update := range updates {
@@ -184,7 +185,7 @@ func (c *Committer) makeMarkEncoders(updates []writebuffer.Update) (encoders []t
 }
 
 // commitRoots commits roots[i] for updates[i], unless it is nil.
-func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Update, roots, recordMarks [][]byte, work Maintenance) error {
+func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Update, roots, recordMarks [][]byte, work Maintenance, joinCount uint64) error {
 	var flushes []cluster.Flush
 	for position, root := range roots {
 		update := updates[position]
@@ -192,7 +193,7 @@ func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Updat
 			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence, Marks: recordMarks[position]})
 		}
 	}
-	decide := cluster.CommitFlushes(c.config.JournalID, flushes)
+	decide := cluster.RequireJoinCount(joinCount, cluster.CommitFlushes(c.config.JournalID, flushes))
 	if work.ExpireBefore != nil || work.ForgetDeletionsBefore != 0 {
 		decide = cluster.RequireSettings(work.Settings, decide)
 	}

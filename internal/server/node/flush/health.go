@@ -90,7 +90,7 @@ func (h *Health) IsThrottled() bool {
 
 // RecordResult records the result of an attempt to use the object store.
 func (h *Health) RecordResult(err error) {
-	if errors.Is(err, context.Canceled) || errors.Is(err, cluster.ErrFenced) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, cluster.ErrFenced) || errors.Is(err, cluster.ErrStoreJoined) {
 		return
 	}
 	h.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -36,7 +37,7 @@ var ErrIsolated = errors.New("only other nodes reach the object store")
 // Gate opens once, when Confirm succeeds.
 type Gate struct {
 	scheduler     task.Scheduler
-	objects       objectstore.Store
+	stores        *storeset.Set
 	journalClosed <-chan struct{}
 	confirmation  *storeidentity.Confirmation
 	confirmed     chan struct{}
@@ -50,7 +51,7 @@ type Gate struct {
 // New returns a closed Gate.
 func New(identity storeidentity.Dependencies, journal cluster.JournalID, journalClosed <-chan struct{}) *Gate {
 	return &Gate{
-		scheduler: identity.Scheduler, objects: identity.Objects, journalClosed: journalClosed,
+		scheduler: identity.Scheduler, stores: identity.Stores, journalClosed: journalClosed,
 		confirmation: storeidentity.NewConfirmation(identity, journal), confirmed: make(chan struct{}),
 	}
 }
@@ -69,12 +70,16 @@ func (g *Gate) WaitUntilConfirmed(ctx context.Context) error {
 func (g *Gate) RequireReadable(ctx context.Context) error {
 	ctx, cancel := g.scheduler.WithTimeout(ctx, storeCheckTimeout)
 	defer cancel()
-	if err := storeidentity.RequireCheckpoint(ctx, g.objects); err != nil {
+	return storeidentity.CheckAnyStore(ctx, g.stores, requireReadableHead)
+}
+
+func requireReadableHead(ctx context.Context, objects *storeset.Member) error {
+	if err := storeidentity.RequireCheckpoint(ctx, objects); err != nil {
 		return err
 	}
-	entries, err := checkpoint.List(ctx, g.objects)
+	entries, err := checkpoint.List(ctx, objects)
 	if newest, isFound := checkpoint.FindNewest(entries); isFound {
-		_, err = checkpoint.Read(ctx, g.objects, newest)
+		_, err = checkpoint.Read(ctx, objects, newest)
 	}
 	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, checkpoint.ErrDamaged) {
 		return nil // A newer checkpoint has replaced it, or will.

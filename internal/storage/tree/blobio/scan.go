@@ -30,15 +30,19 @@ func (s *Source) ScanOnCores(ctx context.Context, blobs []*Pointer, coreCount in
 	parse func(index int, data []byte) error, onDamage func(index int, err error),
 ) error {
 	cpuTokens := make(chan struct{}, coreCount)
-	visitBlob := func(index int, data []byte) {
-		if err := CheckBlob(blobs[index], data); err != nil {
+	heldBytes := semaphore.NewWeighted(maxScanBytes)
+	group, ctx := s.Executor.NewGroupWithContext(ctx)
+	visitBlob := func(index int, data []byte) error {
+		data, err := s.SelectIntact(ctx, blobs[index], data)
+		if series.HasCode(err, series.CodeDataLoss) {
 			onDamage(index, err)
+		} else if err != nil {
+			return err
 		} else if err := parse(index, data); err != nil {
 			onDamage(index, NewCorruptionError(blobs[index], err))
 		}
+		return nil
 	}
-	heldBytes := semaphore.NewWeighted(maxScanBytes)
-	group, ctx := s.Executor.NewGroupWithContext(ctx)
 	group.SetLimit(MaxScanRequests)
 	for _, request := range planRequests(blobs, maxScanGapBytes, maxReadBytes) {
 		group.Go(func() error {
@@ -57,8 +61,8 @@ func (s *Source) ScanOnCores(ctx context.Context, blobs []*Pointer, coreCount in
 				for _, index := range request.blobIndexes {
 					if err != nil {
 						onDamage(index, err)
-					} else {
-						visitBlob(index, request.SliceBlob(data, blobs[index]))
+					} else if err := visitBlob(index, request.SliceBlob(data, blobs[index])); err != nil {
+						return err
 					}
 				}
 				return nil

@@ -50,7 +50,7 @@ func (s sharingStore) ReadAt(ctx context.Context, name string, offset int64, len
 	index := slices.IndexFunc(s.spans, func(span *sharedSpan) bool {
 		return span.Offset <= requested.Offset && requested.GetEnd() <= span.GetEnd() && span.Object == name
 	})
-	if index >= 0 {
+	if index >= 0 && objectstore.GetCheck(ctx) == nil { // The shared bytes have already failed that check.
 		if data := s.loadSpan(s.spans[index]); data != nil {
 			return bytes.Clone(s.spans[index].SliceBlob(data, requested)), nil // A cache may retain the result.
 		}

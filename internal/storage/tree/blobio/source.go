@@ -49,6 +49,18 @@ func (s *Source) ReadRange(ctx context.Context, blob *Pointer) ([]byte, error) {
 	}
 }
 
+// SelectIntact returns data, the bytes that were read for blob, if they have its checksum. Otherwise it reads the copy in another object store.
+func (s *Source) SelectIntact(ctx context.Context, blob *Pointer, data []byte) ([]byte, error) {
+	if CheckBlob(blob, data) == nil {
+		return data, nil
+	}
+	data, err := s.ReadRange(objectstore.WithCheck(ctx, func(data []byte) bool { return CheckBlob(blob, data) == nil }), blob)
+	if err != nil {
+		return nil, err
+	}
+	return data, CheckBlob(blob, data)
+}
+
 // readRequest is a byte range that holds several blobs.
 type readRequest struct {
 	Pointer
@@ -98,7 +110,7 @@ func (s *Source) readCoalesced(ctx context.Context, pointers []*Pointer, checked
 			}
 			blobs[index] = request.SliceBlob(data, pointers[index])
 			if index < checkedCount {
-				err = CheckBlob(pointers[index], blobs[index])
+				blobs[index], err = s.SelectIntact(ctx, pointers[index], blobs[index])
 			}
 		}
 		return err

@@ -57,7 +57,7 @@ func (s *Walker) readHeaders(ctx context.Context, names []string) ([]*ObjectInde
 	group.SetLimit(blobio.MaxScanRequests)
 	for position, name := range names {
 		group.Go(func() error {
-			header, err := s.Blobs.Objects.ReadAt(ctx, name, 0, treeformat.ObjectHeaderBytes)
+			header, err := s.Blobs.Objects.ReadAt(objectstore.WithCheck(ctx, isIntactHeader), name, 0, treeformat.ObjectHeaderBytes)
 			if errors.Is(err, objectstore.ErrNotFound) {
 				return nil
 			} else if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
@@ -73,6 +73,11 @@ func (s *Walker) readHeaders(ctx context.Context, names []string) ([]*ObjectInde
 	}
 	err := group.Wait()
 	return slices.DeleteFunc(indexes, func(index *ObjectIndex) bool { return index == nil }), err
+}
+
+func isIntactHeader(data []byte) bool {
+	_, err := treeformat.ParseObjectHeader("", data)
+	return err == nil
 }
 
 func (s *Walker) readExtents(ctx context.Context, indexes []*ObjectIndex) error {

@@ -45,6 +45,26 @@ func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte,
 	return UnsharedObjects{slices.Sorted(maps.Keys(trees.objects)), slices.Sorted(maps.Keys(undoLogs.objects))}, err
 }
 
+// ListPendingObjects returns the objects with the marks and the deferred mutations of roots, which ListUnsharedObjects omits.
+func (s *Walker) ListPendingObjects(ctx context.Context, roots [][]byte) (names []string, _ error) {
+	loader := s.NewLoader(ctx)
+	for _, encoded := range roots {
+		root, err := treeformat.ParseRoot(encoded)
+		if err != nil {
+			return nil, err
+		}
+		blobs, err := loader.LoadDeferredList(&root)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, root.Marks.Object, root.Deferred.Object)
+		for _, blob := range blobs {
+			names = append(names, blob.Object)
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), nil
+}
+
 // ReadObject returns a whole object that Flush or Copy wrote.
 // Its header and its index need not be intact, because no query reads them.
 func (s *Walker) ReadObject(ctx context.Context, name string) ([]byte, error) {

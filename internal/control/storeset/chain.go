@@ -1,0 +1,95 @@
+package storeset
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+)
+
+// CheckConditionalPut is checkpoint.Chain.CheckStore for the synchronized stores.
+func (s *Set) CheckConditionalPut(ctx context.Context) error {
+	return s.CallEach(ctx, s.SelectStores(cluster.StoreSynchronized), func(ctx context.Context, member *Member) error {
+		return member.Chain.CheckStore(ctx)
+	})
+}
+
+// callLastInChain performs request on the store that receives each checkpoint last, so that all synchronized stores include its head.
+func (s *Set) callLastInChain(ctx context.Context, request Request) (*Member, error) {
+	for {
+		stores := s.SelectStores(cluster.StoreSynchronized)
+		last := stores[len(stores)-1]
+		if err := s.Call(ctx, last, request); !errors.Is(err, ErrLeft) {
+			return s.FindMember(last.Name), err
+		}
+	}
+}
+
+// savedState is the part of a saved state that deletions depend on.
+type savedState struct {
+	revision int64
+	list     cluster.StoreList
+}
+
+// SaveCheckpoint returns once the chain includes state in every store that is synchronized in it, or in a later state that the chain includes too.
+//
+// All writers visit the stores in one order. So the first store that two states have in common decides between them, and the heads of synchronized stores never diverge.
+func (s *Set) SaveCheckpoint(ctx context.Context, state *cluster.State) error {
+	for {
+		err := s.appendToSynchronized(ctx, state)
+		if err == nil {
+			s.recordSavedState(state)
+		}
+		if !errors.Is(err, ErrLeft) {
+			return err
+		}
+		// The remaining stores must record the exclusion, or a restore would take the excluded store for a complete one.
+		latest, err := s.configStore.ReadState(ctx)
+		if err == nil {
+			err = latest.CheckSucceeds(state)
+		}
+		if err != nil {
+			return err
+		}
+		state = latest
+	}
+}
+
+func (s *Set) appendToSynchronized(ctx context.Context, state *cluster.State) error {
+	stores := s.GetList(state).Select(cluster.StoreSynchronized)
+	for _, store := range stores {
+		err := s.Call(ctx, store, func(ctx context.Context, member *Member) error {
+			// A new link would make an emptied or reverted store look complete.
+			if len(stores) > 1 {
+				if err := member.CheckHead(ctx, state, ComputeRequiredRevision(state)); err != nil {
+					return err
+				}
+			}
+			return member.Chain.Save(ctx, state)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) recordSavedState(state *cluster.State) {
+	next := &savedState{state.Revision, s.GetList(state)}
+	for previous := s.saved.Load(); previous == nil || previous.revision < next.revision; previous = s.saved.Load() {
+		s.saved.CompareAndSwap(previous, next)
+	}
+}
+
+// ComputeRequiredRevision returns a revision that the head of each synchronized store has reached. It is 0 for a partial state.
+func ComputeRequiredRevision(state *cluster.State) int64 {
+	if state.Checkpointed.Revision < state.Stores.Revision {
+		return 0 // A store can have joined since.
+	}
+	return state.Checkpointed.Revision
+}
+
+// isInChain reports whether the object or the prefix name belongs to a chain, whose links have other numbers in each store.
+func isInChain(name string) bool { return strings.HasPrefix(name, checkpoint.Prefix) }

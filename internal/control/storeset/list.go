@@ -1,0 +1,65 @@
+package storeset
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// List implements objectstore.Store. It yields the union of the synchronized stores, which can hold different garbage.
+// That needs memory for each name, so the empty prefix lists only the nearest one.
+func (s *Set) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+	if only := s.findOnlyMember(); only != nil {
+		return only.List(ctx, prefix)
+	}
+	if members := s.orderByDistance(ctx, s.SelectStores(cluster.StoreSynchronized)); prefix == "" && len(members) > 0 {
+		return members[0].List(ctx, prefix)
+	}
+	return func(yield func(objectstore.ObjectInfo, error) bool) {
+		infos, err := s.listUnion(ctx, prefix)
+		if err != nil {
+			yield(objectstore.ObjectInfo{}, err)
+		}
+		for _, info := range infos {
+			if !yield(info, nil) {
+				return
+			}
+		}
+	}
+}
+
+// listUnion takes each size from the nearest store, from which its object will be read.
+func (s *Set) listUnion(ctx context.Context, prefix string) (union []objectstore.ObjectInfo, err error) {
+	var listings sync.Map // By the member.
+	list := func(ctx context.Context, member *Member) error {
+		infos, err := objectstore.ListAll(ctx, member, prefix)
+		listings.Store(member, infos)
+		return err
+	}
+	if isInChain(prefix) {
+		member, err := s.callLastInChain(ctx, list)
+		if err != nil {
+			return nil, err
+		}
+		listing, _ := listings.Load(member)
+		return listing.([]objectstore.ObjectInfo), nil
+	}
+	stores := s.SelectStores(cluster.StoreSynchronized)
+	if err := s.CallEach(ctx, stores, list); err != nil {
+		return nil, err
+	}
+	isListed := map[string]bool{}
+	for _, member := range s.orderByDistance(ctx, stores) {
+		listing, _ := listings.Load(member)
+		infos, _ := listing.([]objectstore.ObjectInfo) // A store that has left can have none.
+		for _, info := range infos {
+			if !isListed[info.Name] {
+				isListed[info.Name], union = true, append(union, info)
+			}
+		}
+	}
+	return union, nil
+}

@@ -1,0 +1,146 @@
+package storeset
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// failureLifetime is the time for which a failed upload counts against a store, which can accept probes and refuse trees.
+const failureLifetime = 30 * time.Second
+
+// ErrOutdated means that a store lacks a checkpoint that it has received, as when it was emptied, reverted or unmounted.
+var ErrOutdated = errors.New("it lacks the last checkpoint")
+
+// storeFailure is the error of a store that does not work. The exclusion of that store resolves it, unlike the refusal of a checkpoint.
+type storeFailure struct {
+	storeName string
+	cause     error
+}
+
+func (f storeFailure) Error() string {
+	if f.storeName == "" {
+		return f.cause.Error()
+	}
+	return fmt.Sprintf("object store %q: %v", f.storeName, f.cause)
+}
+
+func (f storeFailure) Unwrap() error { return f.cause }
+
+// Member is one store of a Set. It implements objectstore.Store.
+type Member struct {
+	Name           string
+	LocationDigest string
+	Chain          *checkpoint.Chain
+
+	scheduler   task.Scheduler
+	objects     objectstore.Store
+	latency     latencyEstimate
+	isSuspected atomic.Bool
+	// missingRevision is the revision for which CheckHead has last found no checkpoint.
+	missingRevision atomic.Int64
+
+	mutex       sync.Mutex
+	uploadError error
+	failureTime time.Time
+}
+
+func newMember(scheduler task.Scheduler, config Config) *Member {
+	m := &Member{Name: config.Name, LocationDigest: config.LocationDigest, scheduler: scheduler, objects: config.Objects}
+	m.Chain = checkpoint.NewChain(scheduler, m)
+	return m
+}
+
+// TakeSuspicion reports whether a call has failed or was slow since the previous TakeSuspicion.
+func (m *Member) TakeSuspicion() bool { return m.isSuspected.Swap(false) }
+
+// GetMissingRevision returns the last minRevision with which CheckHead has failed, or 0.
+func (m *Member) GetMissingRevision() int64 { return m.missingRevision.Load() }
+
+// CheckHead returns ErrOutdated unless the store has a checkpoint of the generation of state, with at least minRevision.
+func (m *Member) CheckHead(ctx context.Context, state *cluster.State, minRevision int64) error {
+	entries, err := checkpoint.List(ctx, m)
+	isCurrent := func(entry checkpoint.Entry) bool {
+		return entry.IsInGeneration(state) && entry.Version.Revision >= max(minRevision, 1)
+	}
+	if err != nil || slices.ContainsFunc(entries, isCurrent) {
+		return err
+	}
+	m.missingRevision.Store(minRevision)
+	return storeFailure{m.Name, ErrOutdated}
+}
+
+// GetUploadFailure returns the error of an upload that has failed recently, or nil.
+func (m *Member) GetUploadFailure() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.scheduler.Since(m.failureTime).Abs() >= failureLifetime {
+		return nil
+	}
+	return m.uploadError
+}
+
+// RecordUploadResult replaces the result of GetUploadFailure.
+func (m *Member) RecordUploadResult(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.uploadError, m.failureTime = err, m.scheduler.Now()
+}
+
+// markFailure returns err as a storeFailure, unless it describes an object or the end of ctx.
+func (m *Member) markFailure(ctx context.Context, err error) error {
+	if err == nil || objectstore.IsAnswer(err) || ctx.Err() != nil {
+		return err
+	}
+	return storeFailure{m.Name, err}
+}
+
+// Put implements objectstore.Store.
+func (m *Member) Put(ctx context.Context, name string, data []byte) error {
+	return m.markFailure(ctx, m.objects.Put(ctx, name, data))
+}
+
+// PutIfAbsent implements objectstore.Store.
+func (m *Member) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return m.recordUpload(m.markFailure(ctx, m.objects.PutIfAbsent(ctx, name, data)))
+}
+
+// recordUpload returns err, and passes it to RecordUploadResult if it is a failure of the store.
+func (m *Member) recordUpload(err error) error {
+	if _, isFailure := errors.AsType[storeFailure](err); isFailure {
+		m.RecordUploadResult(err)
+	}
+	return err
+}
+
+// ReadAt implements objectstore.Store.
+func (m *Member) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := m.objects.ReadAt(ctx, name, offset, length)
+	return data, m.markFailure(ctx, err)
+}
+
+// List implements objectstore.Store.
+func (m *Member) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+	return func(yield func(objectstore.ObjectInfo, error) bool) {
+		for info, err := range m.objects.List(ctx, prefix) {
+			if !yield(info, m.markFailure(ctx, err)) {
+				return
+			}
+		}
+	}
+}
+
+// Delete implements objectstore.Store.
+func (m *Member) Delete(ctx context.Context, names []string) error {
+	return m.markFailure(ctx, m.objects.Delete(ctx, names))
+}

@@ -1,0 +1,104 @@
+package storesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const (
+	// voterCount is the number of other nodes that test a suspected store.
+	voterCount = 3
+	// minTestInterval bounds the requests that a slow store causes.
+	minTestInterval  = time.Second
+	exclusionTimeout = 15 * time.Second
+)
+
+// RunExclusions tests each store whose calls fail or are slow, and excludes it if most nodes agree, until ctx ends.
+func (s *Service) RunExclusions(ctx context.Context) {
+	for s.Scheduler.Wait(ctx, s.Stores.Suspected()) {
+		for _, store := range s.Stores.SelectStores(cluster.StoreSynchronized, cluster.StoreJoining) {
+			if member := s.Stores.FindMember(store.Name); member == nil || member.TakeSuspicion() {
+				s.excludeIfFailing(ctx, store)
+			}
+		}
+		s.Scheduler.Sleep(ctx, minTestInterval)
+	}
+}
+
+// makeTestRequest returns the request that tests store for a minRevision from storeset.ComputeRequiredRevision.
+func makeTestRequest(store cluster.Store, minRevision int64) *pb.CheckStoreRequest {
+	request := &pb.CheckStoreRequest{Store: store.Name}
+	if store.State == cluster.StoreSynchronized {
+		request.CheckpointRevision = max(minRevision, 1)
+	}
+	return request
+}
+
+func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
+	if !s.Stores.GetList(s.ConfigStore.Snapshot()).MayLeave(store.Name) {
+		return
+	}
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, exclusionTimeout)
+	defer cancel()
+	// The flags of a node are the operator's decision, so they need no vote.
+	failure := storeset.ErrNotConfigured
+	if member := s.Stores.FindMember(store.Name); member != nil {
+		request := makeTestRequest(store, member.GetMissingRevision())
+		if failure = s.testStore(ctx, request); failure == nil || !s.isFailureShared(ctx, request) {
+			return
+		}
+	}
+	err := s.requireOtherStore(ctx, store)
+	if err == nil {
+		_, err = s.ConfigStore.Update(ctx, cluster.ExcludeStore(store, fmt.Sprintf("node %s: %v", s.NodeName, failure)))
+	}
+	if err != nil {
+		slog.Warn("cannot exclude a failing object store", "store", store.Name, "failure", failure, "error", err)
+		return
+	}
+	slog.Error("excluded an object store; the history is not copied to it until it returns", "store", store.Name, "failure", failure)
+}
+
+// isFailureShared reports whether the test fails on more nodes than it passes on, among this one and a few others. So one
+// node without access cannot cost the cluster its second copy. That node fails its flushes, and loses its ranges.
+func (s *Service) isFailureShared(ctx context.Context, request *pb.CheckStoreRequest) bool {
+	voters := slices.DeleteFunc(s.ConfigStore.Snapshot().ListOpenJournals(), func(journal *cluster.Journal) bool { return journal.Node == s.NodeName })
+	s.Scheduler.Random().Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
+	voters = voters[:min(len(voters), voterCount)]
+	calls, failureMargin := s.askNodes(ctx, voters, request), 1
+	for remainingCount := len(voters); remainingCount > 0 && failureMargin <= remainingCount; remainingCount-- {
+		switch _, next := calls.Next(); {
+		case next.err != nil: // It may have failed with its site.
+		case next.response.Failure != "":
+			failureMargin++
+		default:
+			failureMargin--
+		}
+	}
+	return failureMargin > 0
+}
+
+// requireOtherStore fails unless a synchronized store other than failing passes its test. An exclusion would gain nothing otherwise.
+func (s *Service) requireOtherStore(ctx context.Context, failing cluster.Store) error {
+	state, err := s.ConfigStore.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	err = errors.New("no other store is synchronized")
+	for _, store := range state.Stores.Select(cluster.StoreSynchronized) {
+		if store.Name != failing.Name {
+			if err = s.testStore(ctx, makeTestRequest(store, storeset.ComputeRequiredRevision(state))); err == nil {
+				break
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,51 @@
+package storesync
+
+import (
+	"context"
+	"errors"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
+)
+
+// These bound the duration of one call, and what it adds to the queue of the garbage collector.
+const (
+	maxMergedLists   = 64
+	maxHintedObjects = 1024
+)
+
+// hintMissedDeletions makes the garbage collector examine the objects that it deleted while a store was not synchronized.
+// The collector proves again that each is unreachable, so a list from another history cannot cause a loss.
+func (s *Service) hintMissedDeletions(ctx context.Context, journal cluster.JournalID) error {
+	if len(s.Stores.SelectStores(cluster.StoreJoining, cluster.StoreAbsent)) > 0 {
+		return nil
+	}
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, exclusionTimeout)
+	defer cancel()
+	infos, err := objectstore.ListAll(ctx, s.Stores, storeset.MissedPrefix)
+	if err != nil || len(infos) == 0 {
+		return err
+	}
+	var merged treewalk.GarbageHints
+	var mergedNames []string
+	for index, objectCount := 0, 0; index < len(infos) && index < maxMergedLists && objectCount < maxHintedObjects; index++ {
+		data, err := objectstore.ReadListed(ctx, s.Stores, infos[index])
+		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		if hints, err := treewalk.ParseHints(data); err == nil { // The collector's sweep finds the objects of a damaged list.
+			names := hints.ListObjects()
+			merged.AddObjects(names...)
+			objectCount += len(names)
+		}
+		mergedNames = append(mergedNames, infos[index].Name)
+	}
+	objectPrefix, settle := s.Pins.BeginFlush(journal)
+	err = s.Stores.Put(ctx, treewalk.HintPrefix+objectPrefix, treewalk.EncodeHints(&merged))
+	if settle(); err != nil {
+		return err
+	}
+	return s.Stores.Delete(ctx, mergedNames)
+}
