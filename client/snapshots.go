@@ -40,7 +40,7 @@ func (c *Client) ListSnapshots(ctx context.Context) (snapshots []series.Snapshot
 
 // GetSnapshot returns the snapshot called name, or an error with series.CodeNotFound.
 func (c *Client) GetSnapshot(ctx context.Context, name string) (series.Snapshot, error) {
-	if err := series.ValidateSnapshotName(name); err != nil && !series.IsBackupSnapshotName(name) {
+	if err := series.ValidateSnapshotName(name); err != nil && !series.IsBackupSnapshotName(name) && !series.IsScanSnapshotName(name) {
 		return series.Snapshot{}, err
 	}
 	request := &pb.ListSnapshotsRequest{Name: name}

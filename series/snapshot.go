@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // SnapshotID identifies a snapshot. A later snapshot with the same name has another ID. Zero is no snapshot.
@@ -96,3 +97,32 @@ func FormatBackupSnapshotName(destinationID uint64) string {
 
 // IsBackupSnapshotName reports whether name is a result of FormatBackupSnapshotName.
 func IsBackupSnapshotName(name string) bool { return strings.HasPrefix(name, backupSnapshotPrefix) }
+
+// scanSnapshotPrefix also has a character that ValidateSnapshotName refuses.
+const scanSnapshotPrefix = "scan@"
+
+// MaxScanLifetime bounds the time for which a scan keeps its snapshot.
+const MaxScanLifetime = 7 * 24 * time.Hour
+
+// FormatScanSnapshotName returns the name of a snapshot that the cluster deletes after expiry, which is rounded up to a second.
+func FormatScanSnapshotName(expiry time.Time, id uint32) string {
+	return fmt.Sprintf("%s%d-%08x", scanSnapshotPrefix, expiry.Add(time.Second-1).Unix(), id)
+}
+
+// ParseScanSnapshotName returns false unless name is a result of FormatScanSnapshotName.
+func ParseScanSnapshotName(name string) (expiry time.Time, isScan bool) {
+	var seconds int64
+	var id uint32
+	if !strings.HasPrefix(name, scanSnapshotPrefix) {
+		return expiry, false
+	}
+	_, err := fmt.Sscanf(name, scanSnapshotPrefix+"%d-%x", &seconds, &id)
+	expiry = time.Unix(seconds, 0)
+	return expiry, err == nil && name == FormatScanSnapshotName(expiry, id)
+}
+
+// IsScanSnapshotName reports whether name is a result of FormatScanSnapshotName.
+func IsScanSnapshotName(name string) bool {
+	_, isScan := ParseScanSnapshotName(name)
+	return isScan
+}

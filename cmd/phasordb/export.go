@@ -3,8 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
+
+	"github.com/schollz/progressbar/v3"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
@@ -16,12 +20,16 @@ type exportCommand struct {
 	intervalFlags
 	quantityFlags
 	runFlag
-	Trigger string `placeholder:"TIME" help:"The trigger time of a COMTRADE record. The default is its first sample."`
-	Output  string `short:"o" placeholder:"FILE" help:"The file to write. The default is standard output."`
-	Format  string `placeholder:"FORMAT" help:"csv, parquet, comtrade, arrow or json. The default follows the extension of --output (.csv, .parquet, .cfg, .cff, .arrows, .json), or is csv."`
+	Trigger     string `placeholder:"TIME" help:"The trigger time of a COMTRADE record. The default is its first sample."`
+	Output      string `short:"o" placeholder:"FILE" help:"The file to write. The default is standard output. A directory, or a path that ends in a slash, selects --partitioned."`
+	Partitioned bool   `help:"Write any number of streams to the directory --output, as Parquet files of points and a table of tags. The same command resumes it."`
+	Format      string `placeholder:"FORMAT" help:"csv, parquet, comtrade, arrow or json. The default follows the extension of --output (.csv, .parquet, .cfg, .cff, .arrows, .json), or is csv."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	if info, err := os.Stat(c.Output); c.Partitioned || strings.HasSuffix(c.Output, "/") || err == nil && info.IsDir() {
+		return c.exportPartitions(ctx)
+	}
 	isStandardOutput, name := c.Output == "" || c.Output == "-", cmp.Or(c.Format, export.FindFileFormat(c.Output))
 	if name == "" && !isStandardOutput {
 		return fmt.Errorf("the extension of --output %q names no format; pass --format", c.Output)
@@ -42,5 +50,30 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		defer progress.Close()
 		request.Output = progress
 		return export.Kinds["join"].RunToFile(ctx, request, c.Output)
+	})
+}
+
+func (c *exportCommand) exportPartitions(ctx context.Context) error {
+	if c.Output == "" || c.Output == "-" || cmp.Or(c.Format, "parquet") != "parquet" {
+		return fmt.Errorf("a partitioned export writes Parquet to a directory, but --output is %q and --format is %q", c.Output, c.Format)
+	}
+	if len(c.Quantity) > 0 || c.Tolerance != "" || c.Trigger != "" {
+		return errors.New("a partitioned export has the points of each stream apart, so it excludes --quantity, --tolerance and --trigger")
+	}
+	parameters := c.addParameters(c.buildParameters("start", c.Start, "end", c.End, "run", c.RunID))
+	parameters.Del("time_format")
+	return c.withClient(ctx, func(connection *client.Client) error {
+		request := export.Request{Client: connection, Parameters: parameters, IsCommand: true, ReportWarning: printQueryWarning}
+		var last export.ExportProgress
+		bar := newProgressBar(1, c.Output, progressbar.OptionShowBytes(false))
+		err := request.ExportPartitions(ctx, c.Output, func(progress export.ExportProgress) {
+			last = progress
+			bar.ChangeMax(progress.Total)
+			_ = bar.Set(progress.Complete) // It fails only if the terminal does.
+		})
+		if _ = bar.Close(); err == nil {
+			fmt.Fprintf(os.Stderr, "%s has all %d partitions, of which %d were already there\n", c.Output, last.Total, last.Resumed)
+		}
+		return err
 	})
 }

@@ -18,6 +18,9 @@ type queryCommand struct {
 	Latest       latestCommand       `cmd:"" help:"Print the last point of each stream."`
 	Nearest      nearestCommand      `cmd:"" help:"Print the point of each stream next to a time."`
 	Excursions   excursionsCommand   `cmd:"" help:"Print the intervals in which each stream is above or below a threshold."`
+	Events       eventsCommand       `cmd:"" help:"Print the groups of excursions that overlap in time, each with its streams from the deepest."`
+	Aggregate    aggregateCommand    `cmd:"" help:"Print the count, minimum, mean, median, maximum and spread over the streams."`
+	Quality      qualityCommand      `cmd:"" help:"Print the streams that have stopped, or have gaps or flagged samples, from the worst."`
 	Completeness completenessCommand `cmd:"" help:"Print the expected and the received points of each stream, and its gaps."`
 	Changes      changesCommand      `cmd:"" help:"Print the intervals of each stream that changed since a snapshot."`
 	Conflicts    conflictsCommand    `cmd:"" help:"Print the intervals in which each stream has several values for a time, and their runs."`
@@ -169,9 +172,12 @@ type excursionsCommand struct {
 	RelativeTo string `placeholder:"BASE" help:"Make the threshold a fraction of each stream's tag \"nominal\", or of its \"median\" level."`
 }
 
+func (c *excursionsCommand) buildSearchParameters() url.Values {
+	return c.addParameters(c.buildParameters("start", c.Start, "end", c.End, "above", c.Above, "below", c.Below, "relative_to", c.RelativeTo))
+}
+
 func (c *excursionsCommand) Run(ctx context.Context) error {
-	parameters := c.buildParameters("start", c.Start, "end", c.End, "above", c.Above, "below", c.Below, "relative_to", c.RelativeTo)
-	return c.sendQuery(ctx, "excursions", c.addParameters(parameters))
+	return c.sendQuery(ctx, "excursions", c.buildSearchParameters())
 }
 
 type completenessCommand struct {

@@ -13,6 +13,7 @@ import (
 const (
 	MaxSnapshots      = 4096
 	MaxWholeSnapshots = 128
+	MaxScanSnapshots  = 32
 	// The last 1/adminSnapshotDivisor of each limit needs the scope admin, because no other scope can delete a snapshot.
 	adminSnapshotDivisor = 8
 )
@@ -84,17 +85,21 @@ func BeginSnapshot(begun Snapshot, lacksAdminScope bool) Decision {
 	}
 }
 
-// checkSnapshotLimits counts the snapshots of data backups separately, so that the others cannot stop a backup.
+// checkSnapshotLimits counts the snapshots of data backups and those of scans separately, so that no kind can stop another.
 func (s *State) checkSnapshotLimits(added *Snapshot, lacksAdminScope bool) error {
 	totalCount, wholeCount := 0, 0
 	for _, snapshot := range s.Snapshots {
-		if series.IsBackupSnapshotName(snapshot.Name) != series.IsBackupSnapshotName(added.Name) {
+		if series.IsBackupSnapshotName(snapshot.Name) != series.IsBackupSnapshotName(added.Name) ||
+			series.IsScanSnapshotName(snapshot.Name) != series.IsScanSnapshotName(added.Name) {
 			continue
 		}
 		totalCount++
 		if !snapshot.IsPartial {
 			wholeCount++
 		}
+	}
+	if series.IsScanSnapshotName(added.Name) && totalCount >= MaxScanSnapshots {
+		return series.Errorf(series.CodeTooLarge, "the cluster has its limit of %d scans; delete one, wait until one expires, or pass a snapshot", totalCount)
 	}
 	totalLimit, wholeLimit, condition := MaxSnapshots, MaxWholeSnapshots, ""
 	if lacksAdminScope {

@@ -72,22 +72,6 @@ type WindowRule struct {
 	Mean     quantity.Mean
 }
 
-// Base is the value of each stream of which the threshold of a search is a fraction.
-type Base int
-
-// The bases.
-const (
-	BaseOne Base = iota
-	BaseNominalTag
-	BaseMedian
-)
-
-// SearchRule describes a search for excursions.
-type SearchRule struct {
-	series.Threshold
-	Base Base
-}
-
 // Plan is a parsed query. The method of Executor that receives it chooses the kind of result, and ignores the parts for other kinds.
 type Plan struct {
 	Selection Selection
@@ -103,7 +87,7 @@ type Plan struct {
 	// Run, if not nil, is the only run whose points are read.
 	Run     *series.RunID
 	Windows *WindowRule
-	Search  *SearchRule
+	Search  *series.EventSearch
 	// AllowsAnyOrder lets a batch have its streams in the order of their storage, which is faster to read.
 	AllowsAnyOrder bool
 	// calibrates is set by the executor for a result that compares the values of different streams.

@@ -13,10 +13,10 @@ import (
 
 // Search returns the excursions of plan.Search. Each stream or quantity has at least one part.
 func (e *Executor) Search(ctx context.Context, plan *Plan) (result Result[series.Part[quantity.SearchResult]], _ error) {
-	if plan.Search.Base != BaseOne && len(plan.Quantities) > 0 {
+	if plan.Search.Base != series.BaseOne && len(plan.Quantities) > 0 {
 		return result, invalidf("relative_to applies to stored streams; use per_unit() in a quantity")
 	}
-	if err := cmp.Or(plan.Bounds.Validate(), plan.Search.Validate()); err != nil {
+	if err := cmp.Or(plan.Bounds.Validate(), plan.Search.Threshold.Validate()); err != nil {
 		return result, err
 	}
 	data, err := e.selectDataset(ctx, plan)
@@ -30,12 +30,14 @@ func (e *Executor) Search(ctx context.Context, plan *Plan) (result Result[series
 		Reader: data.reader, Quantities: data.quantities, Interval: data.interval, Threshold: plan.Search.Threshold, Excluded: data.excluded,
 	}
 	switch plan.Search.Base {
-	case BaseMedian:
+	case series.BaseMedian:
 		search.EstimatesNominals = true
 		err = e.ReserveMemory(ctx, len(data.quantities)*quantity.NominalWindowCount*windowBytes)
-	case BaseNominalTag:
+	case series.BaseNominalTag:
 		search.Nominals, err = parseNominals(data.streams)
-	case BaseOne:
+	case series.BaseOne:
+	default:
+		err = invalidf("Base=%d is unknown", plan.Search.Base)
 	}
 	e.expectLateWarnings()
 	return Result[series.Part[quantity.SearchResult]]{data.streams, func(yield func(series.Part[quantity.SearchResult], error) bool) {
@@ -132,7 +134,7 @@ func (e *Executor) selectCalibrated(ctx context.Context, plan *Plan) (quantities
 func (e *Executor) selectCalibratedStreams(ctx context.Context, plan *Plan) ([]series.Stream, error) {
 	selection := plan.Selection
 	selection.MustExist = selection.MustExist || plan.calibrates || len(plan.Quantities) > 0 || plan.Resampling != nil ||
-		plan.Search.Base != BaseOne || plan.Status.IsExplicit
+		plan.Search.Base != series.BaseOne || plan.Status.IsExplicit
 	if selection.Filter == nil {
 		streams, err := e.selectListedStreams(ctx, selection)
 		if err != nil {

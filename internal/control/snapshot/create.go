@@ -14,13 +14,13 @@ import (
 const (
 	// creationTimeout bounds the time for which a creation can suspend garbage collection.
 	creationTimeout = 10 * time.Minute
-	// abandonedCheckInterval applies only while a snapshot is incomplete.
+	// abandonedCheckInterval applies only while a snapshot is incomplete or belongs to a scan.
 	abandonedCheckInterval = 500 * time.Millisecond
 )
 
 // CreateSnapshot implements pbconnect.SnapshotServiceHandler.
 func (s *Service) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.Snapshot, error) {
-	if err := series.ValidateSnapshotName(request.Name); err != nil {
+	if err := s.validateName(request.Name); err != nil {
 		return nil, err
 	}
 	selection, err := request.Selection.ToSeries()
@@ -32,6 +32,15 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshot
 		return nil, err
 	}
 	return s.createSnapshot(ctx, ticket, request, selection)
+}
+
+// validateName also accepts the name of a scan, whose expiry can be up to a day later than this node's clock permits.
+func (s *Service) validateName(name string) error {
+	expiry, isScan := series.ParseScanSnapshotName(name)
+	if !isScan || expiry.Sub(s.Scheduler.Now()) > series.MaxScanLifetime+24*time.Hour || !s.ConfigStore.Snapshot().Permits(cluster.FormatVersion5) {
+		return series.ValidateSnapshotName(name)
+	}
+	return nil
 }
 
 // CreateBackupSnapshot creates the whole snapshot of a data backup. From format version 3, it also holds the undo logs.
@@ -121,17 +130,20 @@ func (s *Service) setRunning(id series.SnapshotID, isRunning bool) {
 }
 
 // DeleteAbandoned deletes the records of the failed creations of journal, until ctx ends. The
-// oldest node also deletes those of failed nodes. A delayed transaction can store such a record at any time.
+// oldest node also deletes those of failed nodes, and the expired ones of scans. A delayed transaction can store such a record at any time.
 func (s *Service) DeleteAbandoned(ctx context.Context, journal cluster.JournalID) {
 	isResponsible := func(state *cluster.State, record *cluster.Snapshot) bool {
 		hasFailedCreator := !record.IsComplete() && !state.IsOpen(record.Creator)
-		return record.Creator == journal || (hasFailedCreator && state.IsOldestOpen(journal))
+		return record.Creator == journal || (hasFailedCreator || record.IsComplete() && series.IsScanSnapshotName(record.Name)) && state.IsOldestOpen(journal)
 	}
 	hasWork := func(state *cluster.State) bool {
 		steps, _ := cluster.DeleteSnapshots(isResponsible)(state)
 		return len(steps) > 0
 	}
 	isAbandoned := func(state *cluster.State, record *cluster.Snapshot) bool {
+		if expiry, isScan := series.ParseScanSnapshotName(record.Name); isScan && record.IsComplete() {
+			return isResponsible(state, record) && s.Scheduler.Now().After(expiry)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return isResponsible(state, record) && !s.isRunning[record.ID]

@@ -8,83 +8,92 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/bitutil"
-	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"github.com/phasordb/phasordb/series"
 )
 
-// arrowWriter writes the Arrow IPC streaming format. Absent cells are null.
-type arrowWriter struct {
-	schema *arrow.Schema
-	stream *ipc.Writer
+// columnarWriter writes the Arrow IPC streaming format, or one Parquet file. Absent cells are null.
+type columnarWriter struct {
+	schema  *arrow.Schema
+	columns []Column
+	sink    recordSink
 }
 
 func newArrowWriter(output io.Writer, schema Schema) Writer {
-	arrowSchema := buildArrowSchema(schema, schema.listFieldNames())
-	return &arrowWriter{arrowSchema, ipc.NewWriter(output, ipc.WithSchema(arrowSchema))}
+	return newColumnarWriter(output, Format{Name: "arrow"}, schema, schema.listFieldNames())
 }
 
-// buildArrowSchema converts schema. names is a result of its listFieldNames.
-func buildArrowSchema(schema Schema, names []string) *arrow.Schema {
+// newColumnarWriter takes a result of schema.listFieldNames.
+func newColumnarWriter(output io.Writer, format Format, schema Schema, names []string) Writer {
 	fields := []arrow.Field{{Name: names[0], Type: arrow.FixedWidthTypes.Timestamp_ns}}
 	for index, column := range schema.Columns {
-		field := arrow.Field{Name: names[1+index], Type: arrow.PrimitiveTypes.Float64, Nullable: true}
-		if column.IsCount {
-			field.Type = arrow.PrimitiveTypes.Int64
-		}
 		tags := map[string]string{}
 		if maps.Copy(tags, column.Tags); column.Unit != "" {
 			tags["unit"] = column.Unit
 		}
-		field.Metadata = arrow.MetadataFrom(tags)
-		fields = append(fields, field)
+		fields = append(fields, arrow.Field{Name: names[1+index], Type: column.getArrowType(), Nullable: true, Metadata: arrow.MetadataFrom(tags)})
 	}
+	var metadata *arrow.Metadata
 	if schema.IsJoin {
-		return arrow.NewSchema(fields, new(arrow.MetadataFrom(map[string]string{ExportMetadataKey: "1"})))
+		metadata = new(arrow.MetadataFrom(map[string]string{ExportMetadataKey: "1"}))
 	}
-	return arrow.NewSchema(fields, nil)
+	arrowSchema := arrow.NewSchema(fields, metadata)
+	return &columnarWriter{arrowSchema, schema.Columns, newRecordSink(output, format, arrowSchema)}
 }
 
-func (w *arrowWriter) Write(_ context.Context, rows series.Rows) error {
-	rowCount := len(rows.Times)
-	arrays := []arrow.Array{newArrowArray(w.schema.Field(0).Type, rowCount, arrow.GetBytes(rows.Times), nil)}
+func (w *columnarWriter) Write(ctx context.Context, rows series.Rows) error {
+	arrays := []arrow.Array{newTimeArray(rows.Times)}
 	for index, cells := range rows.Columns {
-		dataType, data := w.schema.Field(index+1).Type, arrow.GetBytes(cells.Values)
-		if dataType.ID() == arrow.INT64 {
-			data = arrow.GetBytes(toIntegers(cells.Values))
-		}
-		arrays = append(arrays, newArrowArray(dataType, rowCount, data, cells.Present))
+		arrays = append(arrays, w.columns[index].newArrowArray(cells))
 	}
-	return w.stream.Write(array.NewRecordBatch(w.schema, arrays, int64(rowCount)))
+	return w.sink.writeBatch(ctx, array.NewRecordBatch(w.schema, arrays, int64(len(rows.Times))))
+}
+
+func (w *columnarWriter) Finish() error { return w.sink.Close() }
+
+func (w *columnarWriter) Release() {}
+
+func (c *Column) getArrowType() arrow.DataType {
+	if c.IsCount {
+		return arrow.PrimitiveTypes.Int64
+	}
+	return arrow.PrimitiveTypes.Float64
+}
+
+func (c *Column) newArrowArray(cells series.Cells) arrow.Array {
+	data := arrow.GetBytes(cells.Values)
+	if c.IsCount {
+		integers := make([]int64, len(cells.Values))
+		for index, value := range cells.Values {
+			integers[index] = int64(value)
+		}
+		data = arrow.GetBytes(integers)
+	}
+	return newArrowArray(c.getArrowType(), len(cells.Values), data, cells.Present)
+}
+
+func newTimeArray(times []int64) arrow.Array {
+	return newArrowArray(arrow.FixedWidthTypes.Timestamp_ns, len(times), arrow.GetBytes(times), nil)
 }
 
 // newArrowArray wraps data without copying it.
 func newArrowArray(dataType arrow.DataType, length int, data []byte, present []bool) arrow.Array {
-	var validity *memory.Buffer
-	nullCount := 0
-	if present != nil {
-		bitmap := make([]byte, bitutil.BytesForBits(int64(length)))
-		for row, isPresent := range present {
-			if isPresent {
-				bitutil.SetBit(bitmap, row)
-			} else {
-				nullCount++
-			}
-		}
-		validity = memory.NewBufferBytes(bitmap)
-	}
+	validity, nullCount := encodeValidity(present)
 	return array.MakeFromData(array.NewData(dataType, length, []*memory.Buffer{validity, memory.NewBufferBytes(data)}, nil, nullCount, 0))
 }
 
-func toIntegers(values []float64) []int64 {
-	integers := make([]int64, len(values))
-	for index, value := range values {
-		integers[index] = int64(value)
+func encodeValidity(present []bool) (validity *memory.Buffer, nullCount int) {
+	if present == nil {
+		return nil, 0
 	}
-	return integers
+	bitmap := make([]byte, bitutil.BytesForBits(int64(len(present))))
+	for row, isPresent := range present {
+		if isPresent {
+			bitutil.SetBit(bitmap, row)
+		} else {
+			nullCount++
+		}
+	}
+	return memory.NewBufferBytes(bitmap), nullCount
 }
-
-func (w *arrowWriter) Finish() error { return w.stream.Close() }
-
-func (w *arrowWriter) Release() {}

@@ -16,16 +16,11 @@ import (
 // then encoded in parallel. A table that has as many by itself is streamed.
 const maxGroupRows = 64 << 10
 
-func (r *Request) writeRawBatch(ctx context.Context) error {
-	return r.writeTextBatch(ctx, r.parseRawPlan, r.openRaw)
-}
-
-func (r *Request) writeWindowsBatch(ctx context.Context) error {
-	return r.writeTextBatch(ctx, r.parseWindowPlan, r.openWindows)
-}
-
 // writeTextBatch writes the table of each stream: as a JSON list, or as one CSV table.
 func (r *Request) writeTextBatch(ctx context.Context, parse planParser, open tableOpener) error {
+	if _, err := r.usesArrays(); err != nil {
+		return err
+	}
 	result, err := openTables(ctx, parse, open)
 	if err != nil {
 		return err

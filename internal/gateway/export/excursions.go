@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/phasordb/phasordb/internal/formats/table"
-	"github.com/phasordb/phasordb/internal/query"
+	"github.com/phasordb/phasordb/series"
 )
 
 func (r *Request) writeExcursions(ctx context.Context) error {
@@ -17,7 +17,7 @@ func (r *Request) writeExcursions(ctx context.Context) error {
 		return err
 	}
 	fields := []string{"name", "first", "last", "count", "extreme"}
-	if plan.Search.Base != query.BaseOne {
+	if plan.Search.Base != series.BaseOne {
 		fields = append(fields, "nominal", "extreme_per_unit")
 	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "excursions", Fields: fields})

@@ -14,6 +14,9 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/table"
 )
 
+// partialFileInfix is in the name of a file that is being written.
+const partialFileInfix = ".partial-"
+
 // maxLinkCount ends a cycle of symbolic links.
 const maxLinkCount = 40
 
@@ -119,7 +122,7 @@ func findReplaceableFile(path string) string {
 func writeFile(path string, write func(*bufio.Writer) error) error {
 	temporaryPath := path
 	if target := findReplaceableFile(path); target != "" {
-		path, temporaryPath = target, fmt.Sprintf("%s.partial-%d", target, os.Getpid())
+		path, temporaryPath = target, fmt.Sprint(target, partialFileInfix, os.Getpid())
 	}
 	file, err := os.Create(temporaryPath)
 	if err != nil {

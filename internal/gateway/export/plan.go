@@ -24,7 +24,7 @@ var (
 		"linear": quantity.MethodLinear, "previous": quantity.MethodPrevious,
 	}
 	means = map[string]quantity.Mean{"auto": quantity.MeanAuto, "circular": quantity.MeanCircular, "arithmetic": quantity.MeanArithmetic}
-	bases = map[string]query.Base{"nominal": query.BaseNominalTag, "median": query.BaseMedian}
+	bases = map[string]series.Base{"nominal": series.BaseNominalTag, "median": series.BaseMedian}
 )
 
 // parseSelection returns the streams that parameters select. It does not set MustExist.
@@ -207,22 +207,22 @@ func (r *Request) parseWindowRule() (_ *query.WindowRule, err error) {
 }
 
 func (r *Request) parseSearchPlan() (*query.Plan, error) {
-	rule := query.SearchRule{Threshold: series.Threshold{Below: r.Parameters.Has("below")}}
-	if rule.Below == r.Parameters.Has("above") {
+	rule := series.EventSearch{Threshold: series.Threshold{Below: r.Parameters.Has("below")}}
+	if rule.Threshold.Below == r.Parameters.Has("above") {
 		return nil, invalidf("expected exactly one of the parameters above and below")
 	}
 	name := "above"
-	if rule.Below {
+	if rule.Threshold.Below {
 		name = "below"
 	}
 	var err error
-	if rule.Value, err = r.parseNumber(name); err != nil {
+	if rule.Threshold.Value, err = r.parseNumber(name); err != nil {
 		return nil, err
 	}
-	if math.IsNaN(rule.Value) {
+	if math.IsNaN(rule.Threshold.Value) {
 		return nil, invalidf("%s: threshold is NaN", name)
 	}
-	if rule.MaxGap, err = r.parseDuration("max_gap"); err != nil {
+	if rule.Threshold.MaxGap, err = r.parseDuration("max_gap"); err != nil {
 		return nil, err
 	}
 	var isValid bool

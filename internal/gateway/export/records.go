@@ -53,29 +53,37 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	if err != nil {
 		return err
 	}
+	if r.isColumnar() {
+		return r.writeColumnarPoints(ctx, plan, timestamp, direction)
+	}
 	result, err := r.executor.FindPoints(ctx, plan, timestamp, direction)
 	if err != nil {
 		return err
 	}
-	streams, points, isExcluded := result.Streams, result.Points, result.IsFlagged
-	fields := []string{"name", "time", "value"}
-	if isExcluded != nil {
-		fields = append(fields, "flagged")
+	fields := pointFields
+	if result.IsFlagged == nil {
+		fields = fields[:len(fields)-1]
 	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: fields})
-	for index, point := range points {
-		record := table.Record{streams[index].Name, nil, nil, nil}
-		if point != nil {
-			record[1], record[2] = table.Time(point.Time), point.Value
-		}
-		if isFlagged, hasStatus := isExcluded[index]; hasStatus {
-			record[3] = isFlagged
-		}
-		if err := writer.Write(record[:len(fields)]); err != nil {
+	for index := range result.Points {
+		if err := writer.Write(newPointRecord(result, index)[:len(fields)]); err != nil {
 			return err
 		}
 	}
 	return writer.Finish()
+}
+
+var pointFields = []string{"name", "time", "value", "flagged"}
+
+func newPointRecord(result query.SinglePoints, index int) table.Record {
+	record := table.Record{result.Streams[index].Name, nil, nil, nil}
+	if point := result.Points[index]; point != nil {
+		record[1], record[2] = table.Time(point.Time), point.Value
+	}
+	if isFlagged, hasStatus := result.IsFlagged[index]; hasStatus {
+		record[3] = isFlagged
+	}
+	return record
 }
 
 func (r *Request) writeCompleteness(ctx context.Context) error {
@@ -123,6 +131,9 @@ func (r *Request) writeStreams(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.isColumnar() {
+		return writeStreamTable(ctx, r.Output, r.Format, streams)
+	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: []string{"name", "id", "tags"}, MatchCount: &matchCount})
 	for _, stream := range streams {
 		if err := writer.Write(table.Record{stream.Name, stream.ID.String(), stream.Tags}); err != nil {
@@ -153,7 +164,9 @@ func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, mat
 		}
 	}
 	limit := 0
-	if !r.IsCommand || r.Parameters.Has("limit") {
+	if r.isColumnar() && !r.Parameters.Has("limit") {
+		limit = query.MaxSelectedStreams
+	} else if !r.IsCommand || r.Parameters.Has("limit") {
 		if limit, err = r.parseCount("limit", defaultStreamLimit, 1, query.MaxSelectedStreams); err != nil {
 			return nil, 0, err
 		}
@@ -169,7 +182,7 @@ func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, mat
 	plan.Selection.Filter = cmp.Or(plan.Selection.Filter, new(series.StreamFilter))
 	plan.Selection.Filter.After = after
 	streams, matchCount, err = r.executor.FindMatches(ctx, plan.Selection, limit)
-	if matchCount > len(streams) && r.Format.Name == "csv" && !r.Parameters.Has("limit") { // CSV has no match_count.
+	if matchCount > len(streams) && r.Format.Name != "json" && !r.Parameters.Has("limit") { // Only JSON has a match_count.
 		return nil, 0, series.Errorf(series.CodeTooLarge, "%d streams match, more than the default of %d; pass limit", matchCount, limit)
 	}
 	return streams, matchCount, err

@@ -97,6 +97,8 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"GET /v1/snapshots":           a.handleListSnapshots,
 		"GET /v1/snapshots/{name}":    a.handleGetSnapshot,
 		"DELETE /v1/snapshots/{name}": a.handleDeleteSnapshot,
+		"POST /v1/scans":              a.handleCreateScan,
+		"DELETE /v1/scans/{name}":     a.handleDeleteScan,
 		"GET /v1/deletions":           a.bufferBody(a.newDeletionsHandler(export.ListDeletions)),
 		"POST /v1/deletions/undo":     a.bufferBody(a.newDeletionsHandler(export.UndoDeletions)),
 		"POST /v1/conflicts/prefer":   a.bufferBody(a.limitWriters(a.handlePreferRun)),

@@ -84,6 +84,9 @@ func findPathTemplate(path string) string {
 	if strings.HasPrefix(path, "/v1/snapshots/") {
 		return "/v1/snapshots/{name}"
 	}
+	if strings.HasPrefix(path, "/v1/scans/") {
+		return "/v1/scans/{name}"
+	}
 	return path
 }
 

@@ -150,6 +150,8 @@ paths:
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/run'
         - $ref: '#/components/parameters/count_flagged'
+        - $ref: '#/components/parameters/ranges'
+        - $ref: '#/components/parameters/layout'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -159,6 +161,8 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/PointsBatch'}}
             text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: '#/components/responses/Error'}
   /v1/batch/windows:
     get:
@@ -183,6 +187,8 @@ paths:
         - $ref: '#/components/parameters/resampling_rate'
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/ranges'
+        - $ref: '#/components/parameters/layout'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -192,6 +198,8 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/WindowsBatch'}}
             text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: '#/components/responses/Error'}
   /v1/earliest:
     get:
@@ -213,6 +221,8 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/SinglePoints'}}
             text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: '#/components/responses/Error'}
   /v1/latest:
     get:
@@ -234,6 +244,8 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/SinglePoints'}}
             text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: '#/components/responses/Error'}
   /v1/nearest:
     get:
@@ -258,6 +270,8 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/SinglePoints'}}
             text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: '#/components/responses/Error'}
   /v1/excursions:
     get:
@@ -290,6 +304,142 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Excursions'}}
             text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/events:
+    get:
+      operationId: getEvents
+      summary: The groups of excursions that overlap in time
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/above'
+        - $ref: '#/components/parameters/below'
+        - $ref: '#/components/parameters/relative_to'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/order'
+        - $ref: '#/components/parameters/snapshot'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Events'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/aggregate:
+    get:
+      operationId: getAggregate
+      summary: Statistics over the selected streams, at each time or in each window
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/width'
+        - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/snapshot'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Aggregate'}}
+            text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/quality:
+    get:
+      operationId: getQuality
+      summary: The streams that have stopped, or have gaps or flagged samples, from the worst
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/expected_rate'
+        - $ref: '#/components/parameters/stopped_after'
+        - $ref: '#/components/parameters/worst_limit'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/snapshot'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Quality'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/scans:
+    post:
+      operationId: createScan
+      summary: Divide a batch query into partitions of one consistent state
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/partition_rows'
+        - $ref: '#/components/parameters/expires_in'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/count_flagged'
+        - $ref: '#/components/parameters/width'
+        - $ref: '#/components/parameters/mean'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/run'
+        - $ref: '#/components/parameters/snapshot'
+        - $ref: '#/components/parameters/layout'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Scan'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/scans/{name}:
+    delete:
+      operationId: deleteScan
+      summary: Delete the snapshot of a scan before it expires
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {type: object}}
         default: {$ref: '#/components/responses/Error'}
   /v1/changes:
     get:
@@ -419,6 +569,7 @@ paths:
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/after_id'
         - $ref: '#/components/parameters/unknown'
+        - $ref: '#/components/parameters/ranges'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -428,6 +579,8 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Streams'}}
             text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: deleteStreams
@@ -849,6 +1002,46 @@ components:
       required: true
       schema: {type: number}
       description: The nominal points per second. A ratio such as 1/60 is also accepted.
+    expected_rate:
+      name: rate
+      in: query
+      schema: {type: number}
+      description: The expected points per second. The default is the tag rate of each stream.
+    stopped_after:
+      name: stopped_after
+      in: query
+      schema: {type: string}
+      description: The duration without a point from which a stream has stopped. The default is 10 sample periods, and at least 5 s.
+    worst_limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 100000}
+      description: Lists only this many of the worst streams.
+    order:
+      name: order
+      in: query
+      schema: {type: string, enum: [depth, onset], default: depth}
+      description: The order of the streams of an event.
+    ranges:
+      name: ranges
+      in: query
+      schema: {type: string}
+      description: FIRST-LAST keeps only the selected streams in those hash ranges. The partitions of a scan use it.
+    layout:
+      name: layout
+      in: query
+      schema: {type: string, enum: [rows, arrays], default: rows}
+      description: With arrays, a row of Arrow has lists of consecutive times and values of one stream.
+    partition_rows:
+      name: partition_rows
+      in: query
+      schema: {type: integer, minimum: 1, default: 8000000}
+      description: The approximate size of a partition.
+    expires_in:
+      name: expires_in
+      in: query
+      schema: {type: string, default: 6h}
+      description: The duration after which the cluster deletes the scan's snapshot, up to 7 days.
     max_gaps:
       name: max_gaps
       in: query
@@ -898,7 +1091,7 @@ components:
       name: format
       in: query
       schema: {type: string, enum: [json, csv, arrow, parquet, comtrade], default: json}
-      description: Only raw, windows and join have the last three.
+      description: Each query lists its media types. Only raw, windows and join have comtrade.
     time_format:
       name: time_format
       in: query
@@ -1068,6 +1261,91 @@ components:
       properties:
         excursions: {type: array, items: {$ref: '#/components/schemas/Excursion'}}
         warnings: {$ref: '#/components/schemas/Warnings'}
+    Events:
+      type: object
+      additionalProperties: false
+      required: [events]
+      properties:
+        warnings: {$ref: '#/components/schemas/Warnings'}
+        events:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [start, end, streams]
+            properties:
+              start: {$ref: '#/components/schemas/Time'}
+              end: {$ref: '#/components/schemas/Time'}
+              streams: {type: array, items: {$ref: '#/components/schemas/EventStream'}}
+    EventStream:
+      type: object
+      additionalProperties: false
+      required: [name, first, last, count, extreme, depth]
+      properties:
+        name: {type: string}
+        first: {$ref: '#/components/schemas/Time'}
+        last: {$ref: '#/components/schemas/Time'}
+        count: {type: integer, format: int64}
+        extreme: {$ref: '#/components/schemas/Value'}
+        depth: {$ref: '#/components/schemas/Value'}
+        nominal: {$ref: '#/components/schemas/Value'}
+        extreme_per_unit: {$ref: '#/components/schemas/Value'}
+    Aggregate:
+      type: object
+      additionalProperties: false
+      required: [times, count, min, mean, median, max, spread]
+      properties:
+        times: {type: array, items: {$ref: '#/components/schemas/Time'}}
+        count: {type: array, items: {type: integer, format: int64}}
+        min: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        mean: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        median: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        max: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        spread: {type: array, items: {$ref: '#/components/schemas/Value'}}
+    Quality:
+      type: object
+      additionalProperties: false
+      required: [match_count, streams]
+      properties:
+        match_count: {type: integer, description: The number of streams with a problem.}
+        warnings: {$ref: '#/components/schemas/Warnings'}
+        streams:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, state, lost_fraction, last, expected, received, flagged, non_finite, gap_count]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [stopped, gaps, flagged, non_finite]}
+              lost_fraction: {type: number}
+              last: {type: integer, format: int64, nullable: true}
+              expected: {type: integer, format: int64}
+              received: {type: integer, format: int64}
+              flagged: {type: integer, format: int64}
+              non_finite: {type: integer, format: int64}
+              gap_count: {type: integer, format: int64}
+    Scan:
+      type: object
+      additionalProperties: false
+      required: [snapshot, stream_count, partitions]
+      properties:
+        snapshot: {type: string}
+        expires: {$ref: '#/components/schemas/Time'}
+        stream_count: {type: integer}
+        partitions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [path, start, end, stream_count, estimated_row_count]
+            properties:
+              path: {type: string, description: The path and the parameters of a query that any node answers as Arrow.}
+              owner: {type: string, description: The address of the node that owned most of the streams.}
+              start: {$ref: '#/components/schemas/Time'}
+              end: {$ref: '#/components/schemas/Time'}
+              stream_count: {type: integer}
+              estimated_row_count: {type: integer, format: int64}
     Warnings:
       type: array
       items:

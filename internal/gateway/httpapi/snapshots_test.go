@@ -80,7 +80,8 @@ func TestSnapshots(t *testing.T) {
 	s.writeNoise(t, "a", pointCount)
 	s.writeNoise(t, "b", 10)
 	parameters := map[string]string{"windows": "&width=999", "batch/windows": "&width=999", "nearest": "&time=7",
-		"excursions": "&above=0.9999", "completeness": "&rate=1e9", "changes": "&since=empty"}
+		"excursions": "&above=0.9999", "events": "&above=0.9999", "quality": "&rate=1e9&start=0&end=100",
+		"completeness": "&rate=1e9", "changes": "&since=empty"}
 	replies := map[string]string{}
 	for path := range export.Kinds {
 		line := "GET /v1/" + path + "?stream=a" + parameters[path]

@@ -53,6 +53,9 @@ var rules = addQueryRules(map[string]rule{
 	pbconnect.QueryServiceMeasureSnapshotProcedure:  readers,
 	"GET /v1/deletions":                             readers,
 	pbconnect.QueryServiceListDeletionsProcedure:    readers,
+	// The snapshot of a scan expires, and counts against a limit of its own.
+	"POST /v1/scans":          readers,
+	"DELETE /v1/scans/{name}": readers,
 	// A snapshot holds space, as a write does. Only an administrator can delete one. The handlers require read for a partial one.
 	"POST /v1/snapshots":                             writers,
 	pbconnect.SnapshotServiceCreateSnapshotProcedure: writers,
@@ -80,7 +83,7 @@ var rules = addQueryRules(map[string]rule{
 
 // queryNames are the queries of the HTTP API. One that is missing here needs the scope admin.
 var queryNames = []string{"raw", "windows", "join", "batch/raw", "batch/windows", "earliest", "latest", "nearest",
-	"excursions", "completeness", "changes", "conflicts", "streams"}
+	"excursions", "completeness", "changes", "conflicts", "streams", "events", "aggregate", "quality"}
 
 func addQueryRules(table map[string]rule) map[string]rule {
 	for _, name := range queryNames {

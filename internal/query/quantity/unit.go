@@ -171,3 +171,23 @@ func multiplyUnits(operator token.Token, left, right term) derivedUnit {
 		prefixFactor: result.prefixFactor * math.Pow(other.prefixFactor, float64(exponent)),
 	}
 }
+
+// FindCommonUnit returns the unit of quantities, and the period at which they wrap or 0. It fails unless those are equal. An unknown unit matches any.
+func FindCommonUnit(quantities []*Quantity) (unit string, fullTurn float64, _ error) {
+	var first *Quantity // The first with a unit, if there is one.
+	for _, q := range quantities {
+		if first == nil || unit == "" && q.result.unit != "" {
+			first, unit, fullTurn = q, q.result.unit, q.GetFullTurn()
+		}
+	}
+	for _, q := range quantities {
+		if other := q.result.unit; other != "" && other != unit && !isSameUnit(unit, other) || q.GetFullTurn() != fullTurn {
+			return "", 0, invalidf("%.64q has the unit %q and %.64q has %q, or only one is an angle; select streams of one kind, as with tag=unit=%s",
+				first.Stream.Name, unit, q.Stream.Name, other, unit)
+		}
+		if q.result.side != first.result.side {
+			return "", 0, invalidf("%.64q and %.64q differ in the tags side or ratio, so their values are not comparable", first.Stream.Name, q.Stream.Name)
+		}
+	}
+	return unit, fullTurn, nil
+}

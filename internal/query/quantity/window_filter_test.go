@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -126,3 +127,5 @@ func TestKnownIssueWindowsReadEveryFlaggedSample(t *testing.T) {
 	}
 	expectedfailure.RequireFailure(t, err, "expected only those near the edges")
 }
+
+func (frameSource) GetScheduler() task.Scheduler { return task.System }

@@ -1,6 +1,6 @@
 """A client of the PhasorDB HTTP API, on pyarrow and pandas."""
 
-from ._client import ChangedInterval, Client, Conflict, ConflictingRun, Snapshot, Stream
+from ._client import ChangedInterval, Client, Conflict, ConflictingRun, Partition, Scan, Snapshot, Stream
 from ._errors import PhasorDBError
 from ._subscription import Batch, Deletion, Points, Subscription
 
@@ -11,8 +11,10 @@ __all__ = [
     "Conflict",
     "ConflictingRun",
     "Deletion",
+    "Partition",
     "PhasorDBError",
     "Points",
+    "Scan",
     "Snapshot",
     "Stream",
     "Subscription",

@@ -9,14 +9,20 @@ from typing import Any, Literal, NotRequired, TypedDict, Unpack, cast
 
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from . import _write
 from ._errors import PhasorDBError
+from ._frames import ID_SUFFIX_LENGTH, TIME_TYPE, convert_records, index_by_time, join_arrays
 from ._parameters import (
+    AggregateQuery,
+    EventQuery,
     ExcursionQuery,
     IntervalSelection,
     PointQuery,
+    QualityQuery,
     Query,
+    ScanQuery,
     Selection,
     WindowQuery,
     build_snapshot_request,
@@ -27,9 +33,15 @@ from ._subscription import Subscription
 from ._transport import Transport
 from ._upload import send_parts
 
-ID_SUFFIX_LENGTH = 37  # "@" and a UUID.
 STREAMS_PER_PAGE = 1000
-TIME_TYPE = "datetime64[ns, UTC]"
+# A frame with only these parameters is joined here, from arrays, which is faster and has no limit.
+ARRAY_PARAMETERS = {"stream", "prefix", "contains", "tag", "start", "end", "time_unit", "snapshot", "run"}
+# The server joins a shorter list of names, and gives each column the listed name of its stream.
+MAX_JOINED_STREAMS = 4096
+
+ArrowQuery = Literal[
+    "join", "raw", "windows", "batch/raw", "batch/windows", "aggregate", "earliest", "latest", "nearest", "streams"
+]
 
 
 class Stream(TypedDict):
@@ -49,6 +61,26 @@ class Snapshot(TypedDict):
     stream_count: NotRequired[int]
     point_count: NotRequired[int]
     size_bytes: NotRequired[int]
+
+
+class Partition(TypedDict):
+    """A part of a scan, which covers the interval [start, end) in Unix nanoseconds."""
+
+    path: str
+    owner: NotRequired[str]
+    start: int
+    end: int
+    stream_count: int
+    estimated_row_count: int
+
+
+class Scan(TypedDict):
+    """Disjoint partitions of one snapshot. `expires` is in Unix nanoseconds, if the scan has created that."""
+
+    snapshot: str
+    expires: NotRequired[int]
+    stream_count: int
+    partitions: list[Partition]
 
 
 class ChangedInterval(TypedDict):
@@ -78,11 +110,6 @@ def load_token() -> str | None:
     if path := os.environ.get("PHASORDB_TOKEN_FILE"):
         return pathlib.Path(path).read_text().strip()
     return os.environ.get("PHASORDB_TOKEN")
-
-
-def index_by_time(table: pa.Table) -> pd.DataFrame:
-    frame: pd.DataFrame = table.to_pandas()
-    return frame.set_index("time")
 
 
 class Client:
@@ -118,14 +145,49 @@ class Client:
         """Return the decoded reply of any query, such as "latest" or "completeness"."""
         return json.loads(self._transport.send_request("POST", f"/v1/{query}", encode_form(parameters)))
 
-    def query_arrow(self, query: Literal["join", "raw", "windows"], /, **parameters: object) -> pa.Table:
+    def query_arrow(self, query: ArrowQuery, /, **parameters: object) -> pa.Table:
         """Return the result of a query as a table, in which an absent value is null."""
         body = self._transport.send_request("POST", f"/v1/{query}", encode_form({**parameters, "format": "arrow"}))
         return pa.ipc.open_stream(body).read_all()
 
     def read_frame(self, **parameters: Unpack[PointQuery]) -> pd.DataFrame:
         """Return one column for each stream or quantity, joined on UTC time. An absent value is NaN."""
-        return index_by_time(self.query_arrow("join", **parameters))
+        texts = format_parameters(parameters)
+        names = list(dict.fromkeys(texts["stream"])) if "stream" in texts else None
+        if texts.keys() <= ARRAY_PARAMETERS and (names is None or len(names) > MAX_JOINED_STREAMS):
+            if (table := self._read_arrays(texts)) and names:
+                self._require_streams(table, texts.get("snapshot"))
+            if table:
+                return join_arrays(table, names)
+        return index_by_time(self.query_arrow("join", **texts))
+
+    def _read_arrays(self, parameters: Mapping[str, object]) -> pa.Table | None:
+        """Return None if the request is invalid, as it is for a node of release 0.4.0."""
+        try:
+            return self.query_arrow("batch/raw", **parameters, layout="arrays", count_flagged=True)
+        except PhasorDBError as error:
+            if error.code != "invalid":
+                raise
+            return None
+
+    def _require_streams(self, arrays: pa.Table, snapshot: object) -> None:
+        """Raise the error not_found if a stream without points does not exist."""
+        if names := arrays["name"].filter(pc.equal(pc.list_value_length(arrays["value"]), 0)).to_pylist():
+            self.query_json("streams", stream=names, snapshot=snapshot, limit=1)
+
+    def read_points(self, **parameters: Unpack[PointQuery]) -> pa.Table:
+        """Return the columns name, time and value of any number of streams. Those are in no particular order."""
+        return self.query_arrow("batch/raw", **parameters)
+
+    def read_latest(self, *, snapshot: str | None = None, **selection: Unpack[Selection]) -> pd.DataFrame:
+        """Return the time and the value of the last point of each stream, and whether it is flagged, by name."""
+        table = self.query_arrow("latest", snapshot=snapshot, **selection)
+        frame: pd.DataFrame = table.to_pandas(types_mapper={pa.bool_(): pd.BooleanDtype()}.get)
+        return frame.set_index("name")
+
+    def read_aggregate(self, **parameters: Unpack[AggregateQuery]) -> pd.DataFrame:
+        """Return the count, min, mean, median, max and spread over the streams, at each time or in each window."""
+        return index_by_time(self.query_arrow("aggregate", **parameters))
 
     def read_windows(self, **parameters: Unpack[WindowQuery]) -> pd.DataFrame:
         """Return the statistics of one stream or quantity in each window that has a point that is not flagged."""
@@ -137,7 +199,44 @@ class Client:
         types = {"name": "str", "first": TIME_TYPE, "last": TIME_TYPE, "count": "int64", "extreme": "float64"}
         if parameters.get("relative_to"):
             types |= {"nominal": "float64", "extreme_per_unit": "float64"}
-        return pd.DataFrame(excursions, columns=list(types)).astype(types)
+        return convert_records(excursions, types)
+
+    def find_events(self, **parameters: Unpack[EventQuery]) -> pd.DataFrame:
+        """Return one row for each stream of each event, which is a group of excursions that overlap in time.
+
+        The column event numbers the events in time order. The deepest stream of each is first, unless `order` is set.
+        """
+        events = self.query_json("events", **parameters)["events"]
+        rows = [
+            {"event": number, "start": event["start"], "end": event["end"], **stream}
+            for number, event in enumerate(events)
+            for stream in event["streams"]
+        ]
+        types = {"event": "int64", "start": TIME_TYPE, "end": TIME_TYPE, "name": "str", "first": TIME_TYPE}
+        types |= {"last": TIME_TYPE, "count": "int64", "extreme": "float64", "depth": "float64"}
+        if parameters.get("relative_to"):
+            types |= {"nominal": "float64", "extreme_per_unit": "float64"}
+        return convert_records(rows, types)
+
+    def check_quality(self, **parameters: Unpack[QualityQuery]) -> pd.DataFrame:
+        """Return one row for each stream that has stopped, or has gaps or flagged samples. The worst is first."""
+        types = {"name": "str", "state": "str", "lost_fraction": "float64", "last": TIME_TYPE}
+        types |= dict.fromkeys(["expected", "received", "flagged", "non_finite", "gap_count"], "int64")
+        return convert_records(self.query_json("quality", **parameters)["streams"], types)
+
+    def create_scan(self, **parameters: Unpack[ScanQuery]) -> Scan:
+        """Divide the points, or with `width` the windows, into partitions of one consistent state."""
+        return cast(Scan, self.query_json("scans", **parameters))
+
+    def read_partition(self, partition: Partition) -> pa.Table:
+        """Return the rows of a partition. Any client of the cluster can read it, in any process."""
+        path, _, form = partition["path"].partition("?")
+        return pa.ipc.open_stream(self._transport.send_request("POST", path, form.encode())).read_all()
+
+    def delete_scan(self, scan: Scan) -> None:
+        """Release the snapshot that `scan` has created, before it expires."""
+        if "expires" in scan:
+            self._transport.send_request("DELETE", f"/v1/scans/{scan['snapshot']}", is_idempotent=False)
 
     def list_streams(self, *, snapshot: str | None = None, **selection: Unpack[Selection]) -> list[Stream]:
         """Return the selected streams, or all of them, in the order of their names."""

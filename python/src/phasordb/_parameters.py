@@ -61,6 +61,39 @@ class ExcursionQuery(QuantityQuery, total=False):
     max_gap: Duration
 
 
+class EventQuery(ExcursionQuery, total=False):
+    order: Literal["depth", "onset"]
+
+
+class AggregateQuery(QuantityQuery, total=False):
+    rate: float
+    interpolation: Literal["auto", "mean", "lowpass", "linear", "previous"]
+    max_gap: Duration
+    width: Duration
+    max_windows: int
+
+
+class QualityQuery(Query, total=False):
+    exclude_status: str | int
+    rate: float
+    stopped_after: Duration
+    limit: int
+
+
+class ScanQuery(Query, total=False):
+    exclude_status: str | int
+    count_flagged: Literal[True]
+    run: str
+    rate: float
+    interpolation: Literal["auto", "mean", "lowpass", "linear", "previous"]
+    max_gap: Duration
+    width: Duration
+    mean: Literal["auto", "circular", "arithmetic"]
+    layout: Literal["rows", "arrays"]
+    partition_rows: int
+    expires_in: Duration
+
+
 def format_rate(rate: float) -> str:
     """Return the exact ratio that a float such as 1 / 60 stands for, or else the number, which the server rejects."""
     if 0 < rate < math.inf:

@@ -258,6 +258,9 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	isMatch := func(stream series.Stream) bool {
 		return filter.Matches(stream) && words.Matches(stream) && hasSelectedID(stream)
 	}
+	if err := s.store.PreloadMetadata(ctx, states); err != nil {
+		return nil, err
+	}
 	byRange := make([][]series.Stream, len(states))
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
 		if request.DeletedSince != 0 {

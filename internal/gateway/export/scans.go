@@ -1,0 +1,177 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/query"
+	"github.com/phasordb/phasordb/series"
+)
+
+const defaultScanLifetime = 6 * time.Hour
+
+// ScanParameters are those of a scan. Each partition repeats those in partitionParameters.
+var (
+	partitionParameters = strings.Fields("prefix contains tag exclude_status count_flagged width mean rate interpolation max_gap run snapshot layout")
+	ScanParameters      = append(strings.Fields("stream id start end time_unit partition_rows expires_in"), partitionParameters...)
+)
+
+// Scan is a batch query that is divided into partitions.
+type Scan struct {
+	// Snapshot is the state that all partitions read.
+	Snapshot string `json:"snapshot,omitzero"`
+	// Expires is the time in Unix nanoseconds from which the cluster deletes the snapshot. It is 0 for one that the scan has not created.
+	Expires     int64           `json:"expires,omitzero"`
+	StreamCount int             `json:"stream_count"`
+	Partitions  []ScanPartition `json:"partitions"`
+	// streams has the selected streams.
+	streams []series.Stream
+}
+
+// ScanPartition is a query that any node answers.
+type ScanPartition struct {
+	// Path is that of a GET request, with its parameters.
+	Path string `json:"path"`
+	// Owner is the address of the node that owned most of the streams. It has the least to fetch from others.
+	Owner             string `json:"owner,omitzero"`
+	Start             int64  `json:"start"`
+	End               int64  `json:"end"`
+	StreamCount       int    `json:"stream_count"`
+	EstimatedRowCount uint64 `json:"estimated_row_count"`
+}
+
+// CreateScan plans the partitions of the parameters in their snapshot, or else in a new one that expires.
+func (r *Request) CreateScan(ctx context.Context) (scan Scan, err error) {
+	if err := CheckParameters(r.Parameters, ScanParameters); err != nil {
+		return scan, err
+	}
+	if r.getExecutor().Reader.GetFormerNames().GetPhase() == formernames.Unfinalized {
+		return scan, series.Errorf(series.CodeUnavailable, "a scan needs format version 5; retry after phasordb finalize")
+	}
+	r.Format = table.Formats["arrow"]
+	plan, rowCount, err := r.parseScan()
+	if err != nil {
+		return scan, err
+	}
+	if r.Parameters.Has("snapshot") {
+		if r.Parameters.Has("expires_in") {
+			return scan, invalidf("expires_in applies to the snapshot that a scan creates, so it excludes snapshot")
+		}
+		return r.planScan(ctx, plan, rowCount)
+	}
+	lifetime, err := r.parseDuration("expires_in")
+	if !r.Parameters.Has("expires_in") {
+		lifetime = defaultScanLifetime
+	}
+	if err == nil && (lifetime <= 0 || lifetime > series.MaxScanLifetime) {
+		err = invalidf("expires_in=%v, expected a positive duration of up to %v", lifetime, series.MaxScanLifetime)
+	}
+	if err != nil {
+		return scan, err
+	}
+	name := series.FormatScanSnapshotName(time.Now().Add(lifetime), rand.Uint32())
+	snapshot, err := r.Client.CreateSnapshot(ctx, name, series.SnapshotSelection{})
+	if err != nil {
+		return scan, err
+	}
+	r.Parameters = maps.Clone(r.Parameters)
+	r.Parameters.Set("snapshot", name)
+	if scan, err = r.planScan(ctx, plan, rowCount); err != nil {
+		_ = r.Client.DeleteSnapshotByID(context.WithoutCancel(ctx), snapshot.ID) // It expires anyway.
+	}
+	expiry, _ := series.ParseScanSnapshotName(name)
+	scan.Expires = expiry.UnixNano()
+	return scan, err
+}
+
+// parseScan checks the parameters as the query of a partition will.
+func (r *Request) parseScan() (plan *query.Plan, rowCount int, err error) {
+	if r.Parameters.Has("width") {
+		plan, err = r.parseWindowPlan()
+	} else {
+		plan, err = r.parseRawPlan()
+	}
+	if err == nil {
+		_, err = r.usesArrays()
+	}
+	if err == nil && r.Parameters.Has("width") && r.Parameters.Has("run") || !r.Parameters.Has("width") && r.Parameters.Has("mean") {
+		err = invalidf("run applies only without width, and mean only with it")
+	}
+	if err == nil && plan.Selection.IsEmpty() {
+		err = query.ErrNoSelection
+	}
+	if err == nil {
+		rowCount, err = r.parseCount("partition_rows", query.DefaultPartitionRows, 1, math.MaxInt32)
+	}
+	return plan, rowCount, err
+}
+
+func (r *Request) planScan(ctx context.Context, plan *query.Plan, rowCount int) (scan Scan, err error) {
+	executor := r.getExecutor()
+	if scan.Snapshot = r.Parameters.Get("snapshot"); r.Parameters.Has("snapshot") {
+		if executor.Reader.Snapshot, err = r.Client.GetSnapshot(ctx, scan.Snapshot); err != nil {
+			return scan, err
+		}
+	}
+	partitions, err := executor.PlanPartitions(ctx, plan, rowCount)
+	scan.Partitions = make([]ScanPartition, len(partitions))
+	for index, partition := range partitions {
+		scan.Partitions[index] = ScanPartition{
+			Path: r.formatPartitionPath(plan, partition), Start: partition.Interval.Start, End: partition.Interval.End,
+			StreamCount: len(partition.Streams), EstimatedRowCount: partition.EstimatedRowCount,
+		}
+		if index > 0 && partition.Ranges == partitions[index-1].Ranges {
+			scan.Partitions[index].Owner = scan.Partitions[index-1].Owner
+		} else {
+			scan.Partitions[index].Owner, scan.streams = r.findMainOwner(partition.Streams), append(scan.streams, partition.Streams...)
+		}
+	}
+	scan.StreamCount = len(scan.streams)
+	return scan, err
+}
+
+func (r *Request) findMainOwner(streams []series.Stream) (address string) {
+	counts := map[string]int{}
+	for _, stream := range streams {
+		owner := r.Client.OwnerOf(stream.ID).Address
+		if counts[owner]++; counts[owner] > counts[address] {
+			address = owner
+		}
+	}
+	return address
+}
+
+func (r *Request) formatPartitionPath(plan *query.Plan, partition query.Partition) string {
+	parameters := maps.Clone(r.Parameters)
+	maps.DeleteFunc(parameters, func(name string, _ []string) bool { return !slices.Contains(partitionParameters, name) })
+	maps.Copy(parameters, url.Values{
+		"start": {strconv.FormatInt(partition.Interval.Start, 10)}, "end": {strconv.FormatInt(partition.Interval.End, 10)},
+		"time_unit": {"ns"}, "format": {r.Format.Name},
+	})
+	if plan.Selection.Filter != nil {
+		parameters.Set("ranges", fmt.Sprintf("%d-%d", partition.Ranges.Start, partition.Ranges.End-1))
+	} else {
+		for _, stream := range partition.Streams {
+			var id series.StreamID
+			if id.UnmarshalText([]byte(stream.Name)) == nil && id == stream.ID {
+				parameters.Add("id", stream.Name)
+			} else {
+				parameters.Add("stream", stream.Name)
+			}
+		}
+	}
+	if plan.Windows != nil {
+		return "/v1/batch/windows?" + parameters.Encode()
+	}
+	return "/v1/batch/raw?" + parameters.Encode()
+}

@@ -1,0 +1,134 @@
+package query
+
+import (
+	"context"
+	"math"
+
+	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/internal/query/source"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// DefaultPartitionRows gives a table of 160 MB in memory.
+	DefaultPartitionRows = 8_000_000
+	// MaxPartitionCount bounds the size of a plan.
+	MaxPartitionCount = 100_000
+	// The rows of up to sampledStreamCount streams are counted for each part of a selection. Their mean stands for the others.
+	sampledStreamCount = 1024
+	// maxPartitionStreams leaves room for streams that are created after the plan.
+	maxPartitionStreams = MaxSelectedStreams / 2
+)
+
+// Partition is the selected streams of some ranges, in an interval.
+type Partition struct {
+	Ranges   source.RangeSpan
+	Interval series.Interval
+	// Streams has those that were selected when the partition was planned. The partitions of one span share it.
+	Streams           []series.Stream
+	EstimatedRowCount uint64
+}
+
+// rangeLoad is what a selection has in one range.
+type rangeLoad struct {
+	streams  []series.Stream
+	rowCount float64
+}
+
+// PlanPartitions divides the points, or the windows, that plan selects into disjoint partitions of about rowCount rows. They cover
+// every range, unless the result is empty. A stream is divided in time only if its range is too large, and then between its windows.
+func (e *Executor) PlanPartitions(ctx context.Context, plan *Plan, rowCount int) ([]Partition, error) {
+	loads, extent := make([]rangeLoad, e.Reader.RangeCount()), series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	err := e.VisitSelection(plan.Selection, func(selection Selection) error {
+		part := *plan
+		part.Selection = selection
+		streams, err := e.SelectData(ctx, &part)
+		if err != nil {
+			return err
+		}
+		covered, err := e.limitToData(ctx, series.ListIDs(streams), Bounds{Interval: plan.Bounds.Interval, OmitsStart: plan.Bounds.OmitsStart, OmitsEnd: plan.Bounds.OmitsEnd})
+		if err == nil && covered.Start < covered.End {
+			extent = series.Interval{Start: min(extent.Start, covered.Start), End: max(extent.End, covered.End)}
+		}
+		if err == nil {
+			err = e.addLoads(ctx, plan, streams, covered, loads)
+		}
+		return err
+	})
+	if err != nil || extent.Start >= extent.End {
+		return nil, err
+	}
+	step := uint64(1)
+	if plan.Windows != nil {
+		if step = uint64(plan.Windows.Width); plan.Bounds.OmitsStart { // The windows are anchored at the Unix epoch.
+			extent.Start -= (extent.Start%int64(step) + int64(step)) % int64(step)
+		}
+	}
+	return divideLoads(loads, extent, step, float64(rowCount))
+}
+
+func (e *Executor) addLoads(ctx context.Context, plan *Plan, streams []series.Stream, interval series.Interval, loads []rangeLoad) error {
+	stride := len(streams)/sampledStreamCount + 1
+	stride += 1 - stride%2 // The names of a device's channels repeat with an even period more often than with an odd one.
+	var sampled []series.StreamID
+	for index := 0; index < len(streams); index += stride {
+		sampled = append(sampled, streams[index].ID)
+	}
+	grid := quantity.CoverInterval(interval)
+	totals, err := e.Reader.WithArithmeticMeans().WindowsMany(ctx, sampled, grid.Interval, grid.Width)
+	if err != nil {
+		return err
+	}
+	maxRowCount, duration := math.Inf(1), float64(uint64(interval.End-interval.Start))
+	if plan.Windows != nil {
+		maxRowCount = math.Ceil(duration / float64(plan.Windows.Width))
+	}
+	counts, meanCount := make([]float64, len(sampled)), 0.0
+	for index, windows := range totals {
+		for _, window := range windows {
+			counts[index] = min(counts[index]+float64(window.Count+window.NonFinite), maxRowCount)
+		}
+		meanCount += counts[index] / float64(len(sampled))
+	}
+	for index, stream := range streams {
+		load, rowCount := &loads[series.RangeOf(stream.ID, len(loads))], meanCount
+		if index%stride == 0 {
+			rowCount = counts[index/stride]
+		}
+		if plan.Selection.Filter != nil && e.Memory != nil {
+			stream = series.Stream{ID: stream.ID} // The memory of its metadata is released.
+		}
+		load.streams, load.rowCount = append(load.streams, stream), load.rowCount+rowCount
+	}
+	return nil
+}
+
+// divideLoads cuts interval only at multiples of step from its start.
+func divideLoads(loads []rangeLoad, interval series.Interval, step uint64, targetRowCount float64) (partitions []Partition, _ error) {
+	stepCount := (uint64(interval.End-interval.Start)-1)/step + 1
+	for start, end := 0, 0; start < len(loads); start = end {
+		var total rangeLoad
+		for ; end < len(loads); end++ {
+			next := loads[end]
+			isFull := total.rowCount+next.rowCount > targetRowCount || len(total.streams)+len(next.streams) > maxPartitionStreams
+			if isFull && len(total.streams) > 0 && len(next.streams) > 0 {
+				break
+			}
+			total = rangeLoad{append(total.streams, next.streams...), total.rowCount + next.rowCount}
+		}
+		sliceCount := min(max(math.Ceil(total.rowCount/targetRowCount), 1), float64(stepCount))
+		if float64(len(partitions))+sliceCount > MaxPartitionCount {
+			return nil, series.Errorf(series.CodeTooLarge, "the scan needs more than %d partitions of %.0f rows; use larger ones, fewer streams or a shorter interval",
+				MaxPartitionCount, targetRowCount)
+		}
+		sliceSteps := (stepCount-1)/uint64(sliceCount) + 1
+		for index := uint64(0); index < uint64(sliceCount) && index*sliceSteps < stepCount && len(total.streams) > 0; index++ {
+			slice := series.Interval{Start: interval.Start + int64(index*sliceSteps*step), End: interval.End}
+			if sliceSteps < stepCount-index*sliceSteps {
+				slice.End = slice.Start + int64(sliceSteps*step)
+			}
+			partitions = append(partitions, Partition{source.RangeSpan{Start: start, End: end}, slice, total.streams, uint64(total.rowCount / sliceCount)})
+		}
+	}
+	return partitions, nil
+}
