@@ -16,11 +16,10 @@ import (
 // ErrReleased means that a range has flushed more than the caller's record of it shows, and the replicas have freed that.
 var ErrReleased = errors.New("the slice is released")
 
-// Filter returns the mutations that filter selects from all pending slices of a range, oldest
+// Filter returns the mutations that filter selects from all pending slices of base, oldest
 // first. They are complete only in interval, which can be shorter than that of filter.
-func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, index uint32, filter *pb.SliceFilter,
+func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cluster.Range, filter *pb.SliceFilter,
 ) (deltas map[series.StreamID][]memtable.Delta, interval series.Interval, _ error) {
-	base := state.Ranges[index]
 	maxSliceBytes := filter.MaxBytes / int64(len(base.Pending))
 	deltas, interval = map[series.StreamID][]memtable.Delta{}, filter.Interval.ToSeries()
 	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {

@@ -14,6 +14,6 @@ func TestFilterAcceptsNoAnswerOfAReplicaThatIgnoresIt(t *testing.T) {
 	immediate := []time.Duration{0, 0, 0}
 	group := &delayedGroup{delaysMs: [][]time.Duration{immediate, immediate, immediate}}
 	reader := NewSliceReader(Client{Scheduler: task.System, Network: group})
-	_, _, err := reader.Filter(t.Context(), group.makeState(), 0, new(pb.SliceFilter))
+	_, _, err := reader.Filter(t.Context(), group.makeState(), group.makeState().Ranges[0], new(pb.SliceFilter))
 	require.ErrorContains(t, err, "has no FilterResult")
 }

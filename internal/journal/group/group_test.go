@@ -112,7 +112,7 @@ func TestSliceReadReportsExactlyThePositionThatItReached(t *testing.T) {
 		state, client := startGroup(t, &mockReplica{last: test.lasts[0]}, &mockReplica{last: test.lasts[1]}, &mockReplica{last: test.lasts[2]})
 		responseCount := 0
 		var blocks [][]byte
-		last, err := NewSliceReader(client).Read(t.Context(), state, 0, 1<<20, func(response *pb.ReadSliceResponse) bool {
+		last, err := NewSliceReader(client).Read(t.Context(), state, state.Ranges[0], 1<<20, func(response *pb.ReadSliceResponse) bool {
 			blocks = append(blocks, response.Blocks...)
 			responseCount++
 			return responseCount < test.responseLimit

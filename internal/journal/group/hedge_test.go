@@ -62,7 +62,7 @@ func (g *delayedGroup) makeState() *cluster.State {
 func (g *delayedGroup) measureRead(t *testing.T, reader *SliceReader, visitDuration time.Duration) readCost {
 	state, start := g.makeState(), time.Now()
 	var sequences []byte
-	last, err := reader.Read(t.Context(), state, 0, 1<<20, func(response *pb.ReadSliceResponse) bool {
+	last, err := reader.Read(t.Context(), state, state.Ranges[0], 1<<20, func(response *pb.ReadSliceResponse) bool {
 		time.Sleep(visitDuration)
 		sequences = append(sequences, response.Blocks[0]...)
 		return true

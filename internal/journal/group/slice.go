@@ -41,13 +41,13 @@ func NewSliceReader(client Client) *SliceReader {
 	return &SliceReader{client: client, failedAt: map[cluster.ReplicaID]time.Time{}}
 }
 
-// Read passes the responses for the first pending slice of a range to visit, in
+// Read passes the responses for the first pending slice of base to visit, in
 // order and with whole blocks, until that returns false or they have maxBytes. It
 // returns the sequence number that they reach.
-func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32, maxBytes int64,
+func (r *SliceReader) Read(ctx context.Context, state *cluster.State, base *cluster.Range, maxBytes int64,
 	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
 ) (last uint64, err error) {
-	cursor := protocol.NewSliceCursor(state.Ranges[index])
+	cursor := protocol.NewSliceCursor(base)
 	cursor.RemainingBytes = maxBytes
 	return r.readSlice(ctx, state, cursor, visit)
 }

@@ -75,7 +75,7 @@ func (s *Service) flushRange(ctx context.Context, owner Owner, index uint32) err
 			return ctx.Err()
 		}
 	}
-	return owner.FlushRanges([]uint32{index})
+	return owner.FlushRanges(ctx, []uint32{index})
 }
 
 // verifyOwnRange reads all of a range, so it must not delay flushes.

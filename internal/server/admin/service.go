@@ -25,7 +25,8 @@ import (
 type Owner interface {
 	maintenance.Owner
 	// FlushRanges flushes the node, and ignores the failure of a range that is not in indexes.
-	FlushRanges(indexes []uint32) error
+	// Like the next two methods, it fails instead of waiting for the end of an outage of the object store.
+	FlushRanges(ctx context.Context, indexes []uint32) error
 	// ReadFlushedRanges returns, for each of indexes, a record whose root holds every write acknowledged before the call.
 	ReadFlushedRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State) ([]*cluster.Range, error)
 	// CommitUndoStep is that of flush.Flusher.

@@ -90,7 +90,7 @@ func (n *Node) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.FlushResponse
 	if _, err := n.configStore.WaitUntil(ctx, inc.replayer.IsFinished); err != nil {
 		return nil, err
 	}
-	return &pb.FlushResponse{}, inc.flusher.Flush(inc.ctx)
+	return &pb.FlushResponse{}, inc.flushWithSpilled(ctx, func(uint32) bool { return true })
 }
 
 // HandOff implements peer.Node.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
@@ -84,7 +85,16 @@ func TestLatePointsOfABackfillLeaveBufferSpaceToTheLightProducer(t *testing.T) {
 		greedy.writeBlock(2048)
 		time.Sleep(2 * time.Second)
 		inc := f.node.current.Load()
-		f.configStore.refusesUpdates.Store(true) // No flush can free space.
+		_, err := f.configStore.Update(t.Context(), func(state *cluster.State) (steps []cluster.Step, _ error) {
+			for _, member := range state.ListReplicas() {
+				rebuilding := *member
+				rebuilding.Rebuilding = true
+				steps = append(steps, cluster.Step{Replica: &rebuilding})
+			}
+			return steps, nil
+		})
+		require.NoError(t, err)
+		f.configStore.refusesUpdates.Store(true) // No flush can free space, and without a majority no spill can.
 		defer f.configStore.refusesUpdates.Store(false)
 		for range 60 {
 			greedy.writeBlock(2048) // Each block overlaps the previous one.

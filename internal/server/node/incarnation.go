@@ -106,12 +106,13 @@ func (n *Node) connectComponents(inc *incarnation) {
 	})
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
+		Health: inc.flushHealth, OnSpilled: func() { inc.replayer.NotifySpill() },
 		Network: n.network, GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
 		PrepareFreeze: inc.sequencer.MergeFrozenMarks, OnFrozen: func(last uint64) { inc.ingest.FreezeMarks(last) },
 		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent, HasFillingMember: inc.writer.HasFillingMember,
 	})
 	inc.replayer = replay.New(replay.Config{
-		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,
+		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.flusher, AddSpilledSlice: inc.buffers.AddSpilledSlice,
 		GetState: getState, StepBytes: n.config.ReplayStepBytes, OnRead: inc.changeLog.RecordReplay,
 		AddMarks: inc.sequencer.AddReplayedMarks,
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/databackup"
@@ -61,21 +62,41 @@ func (inc *incarnation) MaintainTrees(work flush.Maintenance) error {
 func (inc *incarnation) ApplyDeferred() error { return inc.flusher.ApplyDeferred(inc.ctx) }
 
 // FlushRanges implements admin.Owner.
-func (inc *incarnation) FlushRanges(indexes []uint32) error {
-	err := inc.flusher.Flush(inc.ctx)
-	if skipped, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
-		err = nil
-		for _, index := range indexes {
-			err = cmp.Or(err, skipped[index])
+func (inc *incarnation) FlushRanges(ctx context.Context, indexes []uint32) error {
+	return inc.flushHealth.WaitUnlessFailing(ctx, func(ctx context.Context) error {
+		err := inc.flushWithSpilled(ctx, func(index uint32) bool { return slices.Contains(indexes, index) })
+		if skipped, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
+			err = nil
+			for _, index := range indexes {
+				err = cmp.Or(err, skipped[index])
+			}
+		}
+		return err
+	})
+}
+
+// flushWithSpilled is flush.Flusher.Flush, but repeats that after the replay of the spilled mutations of the required ranges.
+func (inc *incarnation) flushWithSpilled(ctx context.Context, isRequired func(rangeIndex uint32) bool) error {
+	for {
+		spilled, err := inc.flusher.Flush(inc.ctx, ctx)
+		spilled = slices.DeleteFunc(spilled, func(index uint32) bool { return !isRequired(index) })
+		if len(spilled) == 0 {
+			return err
+		}
+		if err := inc.views.WaitForSpilled(ctx, spilled); err != nil {
+			return err
 		}
 	}
-	return err
 }
 
 // ReadFlushedRanges implements admin.Owner.
 func (inc *incarnation) ReadFlushedRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State,
-) ([]*cluster.Range, error) {
-	return inc.views.ReadFlushed(ctx, indexes, pinRange, func() error { return inc.FlushRanges(indexes) })
+) (records []*cluster.Range, _ error) {
+	err := inc.flushHealth.WaitUnlessFailing(ctx, func(ctx context.Context) (err error) {
+		records, err = inc.views.ReadFlushed(ctx, indexes, pinRange, func() error { return inc.FlushRanges(ctx, indexes) })
+		return err
+	})
+	return records, err
 }
 
 // CommitUndoStep implements admin.Owner.

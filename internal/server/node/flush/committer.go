@@ -137,7 +137,7 @@ func (c *Committer) flushTrees(
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
-			Stamp: now, EarliestTime: earliestTime, IsInherited: len(update.Base.Pending) > 0,
+			Stamp: now, EarliestTime: earliestTime, IsInherited: update.Base.Flushed.Epoch != update.Base.Epoch,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
 		}
 	}

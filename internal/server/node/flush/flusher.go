@@ -62,13 +62,16 @@ type FlusherConfig struct {
 	Journal   Journal
 	Buffers   *writebuffer.Set
 	Committer *Committer
+	Health    *Health
 	GetState  func() *cluster.State
 	// PrepareFreeze, unless nil, precedes each OnFrozen. Commits do not wait for it.
 	PrepareFreeze func()
-	// OnFrozen, unless nil, receives the last record of a flush before any later one is visible. It must not block.
+	// OnFrozen, unless nil, receives the last record of a flush or a spill before any later one is visible. It must not block.
 	OnFrozen func(last uint64)
 	// OnEvicted receives the idle streams whose buffers a flush has removed. It must not block.
 	OnEvicted func(rangeIndex uint32, ids []series.StreamID)
+	// OnSpilled follows each spill. It must not block.
+	OnSpilled func()
 	// Interval is the age of the oldest unflushed write at which a flush is due.
 	Interval time.Duration
 	// The journal quota causes no flush while less than QuotaPercent of it is used.
@@ -84,6 +87,7 @@ type Flusher struct {
 	scheduler      task.Scheduler
 	jitter         float64 // From 0 to 1.
 	mayBeDue       task.Signal
+	spillMayBeDue  task.Signal
 	queue          *hostQueue
 	unflushedBytes atomic.Int64 // In the journal.
 
@@ -93,6 +97,8 @@ type Flusher struct {
 	nextDelay time.Duration
 	notBefore time.Time
 	frozenAt  time.Time // Of the last flush.
+	// awaitsSpilled is set if the last flush has left out a range with spilled mutations.
+	awaitsSpilled bool
 }
 
 // NewFlusher returns a flusher that starts with Run.
@@ -102,7 +108,7 @@ func NewFlusher(config FlusherConfig) *Flusher {
 	minDelay := config.Interval / 10
 	firstDelay := minDelay + time.Duration(random.Float64()*float64(config.Interval-minDelay))
 	return &Flusher{
-		config: config, scheduler: config.Scheduler, jitter: random.Float64(), mayBeDue: task.NewSignal(),
+		config: config, scheduler: config.Scheduler, jitter: random.Float64(), mayBeDue: task.NewSignal(), spillMayBeDue: task.NewSignal(),
 		mutex: config.Scheduler.NewMutex(), nextDelay: firstDelay,
 		queue: &hostQueue{scheduler: config.Scheduler, network: config.Network, journalID: config.JournalID},
 	}
@@ -119,6 +125,9 @@ func (f *Flusher) CountWrite(journalBytes int64) {
 	f.unflushedBytes.Add(journalBytes)
 	if f.isBufferLarge() {
 		f.mayBeDue.Notify()
+	}
+	if f.needsBufferSpace() {
+		f.spillMayBeDue.Notify()
 	}
 }
 
@@ -138,7 +147,9 @@ func (f *Flusher) Run(ctx context.Context) {
 		admission.RecordBufferSpace(ctx, f.config.Buffers.GetSpace())
 		admission.RecordUtilization(ctx, f.getJournalPressure().Utilization)
 		f.mayBeDue.Notify()
+		f.spillMayBeDue.Notify()
 	}
+	f.scheduler.Go(func() { f.runSpills(ctx) })
 	f.scheduler.Go(func() { f.scheduler.Repeat(ctx, flushCheckInterval, checkSpace) })
 	for f.scheduler.Wait(ctx, f.mayBeDue) {
 		f.flushIfDue(ctx)
@@ -149,7 +160,9 @@ func (f *Flusher) flushIfDue(ctx context.Context) {
 	defer f.queue.leaveQueue()
 	for f.isFlushDue() {
 		if f.queue.tryStartFlush(ctx, f.config.GetState(), f.getMaxQueueWait()) {
-			_ = f.Flush(ctx) // The journal is closed, or the error is recorded.
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			_, _ = f.flushBuffers(ctx) // The journal is closed, or the error is recorded.
 			return
 		}
 		if !f.scheduler.Sleep(ctx, flushCheckInterval) {
@@ -171,7 +184,8 @@ func (f *Flusher) isFlushDue() bool {
 	if f.dueAt.IsZero() {
 		f.dueAt = now.Add(f.nextDelay)
 	}
-	return now.After(f.dueAt) || f.isBufferLarge() || f.isJournalLarge() || f.isMemberFlushDue()
+	hasCaughtUp := f.awaitsSpilled && f.config.Buffers.CountSpilledRanges(f.config.GetState()) == 0
+	return now.After(f.dueAt) || hasCaughtUp || f.isBufferLarge() || f.isJournalLarge() || f.isMemberFlushDue()
 }
 
 // isMemberFlushDue keeps a replica with a small disk in its group. It requires the mutex.
@@ -195,18 +209,38 @@ func (f *Flusher) isJournalLarge() bool {
 	return f.getJournalPressure().IsFlushDue(max(float64(f.config.QuotaPercent)/100, admission.FlushWatermark), f.jitter)
 }
 
-// Flush returns when every earlier acknowledged write is in tree storage, except in ranges that await a replay.
-func (f *Flusher) Flush(ctx context.Context) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.flushBuffers(ctx)
+// Flush returns when every earlier acknowledged write is in tree storage, except in ranges with inherited slices, those in
+// spilled, and those of a tree.SkippedRangesError. If waitContext ends first, it returns at once, and a flush that has begun continues.
+func (f *Flusher) Flush(ctx, waitContext context.Context) (spilled []uint32, _ error) {
+	if err := f.lockMutex(waitContext); err != nil {
+		return nil, err
+	}
+	var leftOut []uint32
+	var err error
+	done := make(chan struct{})
+	f.scheduler.Go(func() {
+		defer close(done)
+		defer f.mutex.Unlock()
+		leftOut, err = f.flushBuffers(ctx)
+	})
+	if !f.scheduler.Wait(waitContext, done) {
+		return nil, waitContext.Err()
+	}
+	return leftOut, err
 }
 
-// flushBuffers leaves unreadable ranges to the next flush, and returns their error. It requires the mutex.
-func (f *Flusher) flushBuffers(ctx context.Context) error {
+func (f *Flusher) lockMutex(ctx context.Context) error {
+	if !f.mutex.LockUnlessDone(ctx) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// flushBuffers has the results of Flush. It leaves unreadable ranges to the next flush. It requires the mutex.
+func (f *Flusher) flushBuffers(ctx context.Context) (spilled []uint32, _ error) {
 	frozen, frozenJournalBytes, err := f.freezeBuffers(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f.nextDelay = f.config.Interval
 	f.frozenAt = f.scheduler.Now()
@@ -214,50 +248,62 @@ func (f *Flusher) flushBuffers(ctx context.Context) error {
 	admission.StartSlowly(ctx)
 	postponed, err := f.commitFrozen(ctx, frozen)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	frozen.Drop()
+	f.awaitsSpilled = len(frozen.Spilled) > 0
 	if frozen.IsComplete {
 		remainingBytes := f.unflushedBytes.Add(-frozenJournalBytes)
 		if remainingBytes == 0 {
 			f.dueAt = time.Time{}
 		}
-		return nil
+		return nil, nil
 	}
 	now := f.scheduler.Now()
 	f.notBefore = now.Add(minFlushGap)
 	if len(postponed) == 0 {
-		return nil
+		return frozen.Spilled, nil
 	}
 	f.dueAt = now.Add(min(f.config.Interval, postponedRetryDelay))
-	return postponed
+	return frozen.Spilled, postponed
 }
 
 // freezeBuffers closes the journal's segment, and freezes the mutations up to its end.
-func (f *Flusher) freezeBuffers(ctx context.Context) (frozen *writebuffer.Frozen, journalBytes int64, err error) {
-	if f.config.PrepareFreeze != nil {
-		f.config.PrepareFreeze()
-	}
-	var pending *writebuffer.PendingFreeze
+func (f *Flusher) freezeBuffers(ctx context.Context) (frozen *writebuffer.Frozen, journalBytes int64, _ error) {
+	var pending *writebuffer.Pending[*writebuffer.Frozen]
 	var unflushedBytes int64
-	err = CloseSegment(ctx, f.scheduler, f.config.Journal, func(last uint64) {
+	err := f.closeSegment(ctx, func(last uint64) {
 		pending = f.config.Buffers.EnqueueFreeze(f.config.GetState(), last)
 		unflushedBytes = f.GetUnflushedBytes()
-		if f.config.OnFrozen != nil {
-			f.config.OnFrozen(last)
-		}
 	})
 	if err != nil {
 		return nil, 0, err
 	}
 	frozen = pending.Wait()
-	for rangeIndex, ids := range frozen.Evicted {
-		f.config.OnEvicted(rangeIndex, ids)
-	}
+	f.reportEvictions(frozen.Evicted)
 	return frozen, unflushedBytes, nil
 }
 
-// commitFrozen retries until each range of frozen is committed, transferred or postponed.
+// closeSegment is CloseSegment for a flush or a spill.
+func (f *Flusher) closeSegment(ctx context.Context, action func(last uint64)) error {
+	if f.config.PrepareFreeze != nil {
+		f.config.PrepareFreeze()
+	}
+	return CloseSegment(ctx, f.scheduler, f.config.Journal, func(last uint64) {
+		action(last)
+		if f.config.OnFrozen != nil {
+			f.config.OnFrozen(last)
+		}
+	})
+}
+
+func (f *Flusher) reportEvictions(evicted writebuffer.Evictions) {
+	for rangeIndex, ids := range evicted {
+		f.config.OnEvicted(rangeIndex, ids)
+	}
+}
+
+// commitFrozen retries until each range of frozen is committed, transferred, postponed or spilled.
 func (f *Flusher) commitFrozen(ctx context.Context, frozen *writebuffer.Frozen) (tree.SkippedRangesError, error) {
 	postponed := tree.SkippedRangesError{}
 	for {
@@ -271,6 +317,7 @@ func (f *Flusher) commitFrozen(ctx context.Context, frozen *writebuffer.Frozen) 
 			if !f.scheduler.Sleep(ctx, flushRetryDelay) {
 				return nil, cluster.ErrFenced
 			}
+			frozen.RemoveSpilled()
 		}
 		for index, cause := range unreadable {
 			frozen.Postpone(index)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 )
 
 var failedFlushes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_node_failed_flushes_total",
@@ -23,6 +24,8 @@ const (
 	progressTimeout = 5 * time.Second
 	// throttlingLifetime spans several probes of the object store, so that an idle node reports throttling without a gap.
 	throttlingLifetime = 30 * time.Second
+	// callerTimeout is the duration of a failure after which administrative calls no longer wait for a flush.
+	callerTimeout = 10 * time.Second
 	// These bound the backoff of RecordIdleProbe.
 	minProbeBackoff = 4 * time.Second
 	maxProbeBackoff = 4 * time.Minute
@@ -126,12 +129,41 @@ func (h *Health) GetFailure() (time.Duration, error) {
 	if h.lastError != nil {
 		return h.scheduler.Since(h.failingSince), h.lastError
 	}
-	var longestStall time.Duration
+	if longestStall := h.getLongestStall(); longestStall >= progressTimeout {
+		return longestStall, errNoProgress
+	}
+	return 0, nil
+}
+
+// isBlocked reports whether the last flush has failed, or a running one has made no progress for minStall.
+func (h *Health) isBlocked(minStall time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.lastError != nil || h.getLongestStall() >= minStall
+}
+
+// getLongestStall requires the mutex.
+func (h *Health) getLongestStall() (longestStall time.Duration) {
 	for advancedAt := range h.running {
 		longestStall = max(longestStall, h.scheduler.Since(*advancedAt))
 	}
-	if longestStall < progressTimeout {
-		return 0, nil
+	return longestStall
+}
+
+// WaitUnlessFailing calls wait, which waits for flushes, with a context that ends once those have failed for callerTimeout.
+func (h *Health) WaitUnlessFailing(ctx context.Context, wait func(context.Context) error) error {
+	waitContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	h.scheduler.Go(func() {
+		h.scheduler.Repeat(waitContext, flushCheckInterval, func() {
+			if duration, err := h.GetFailure(); duration >= callerTimeout {
+				cancel(series.Errorf(series.CodeUnavailable, "the node has been unable to flush for %v: %v", duration.Round(time.Second), err))
+			}
+		})
+	})
+	err := wait(waitContext)
+	if err != nil && waitContext.Err() != nil {
+		return context.Cause(waitContext)
 	}
-	return longestStall, errNoProgress
+	return err
 }

@@ -90,7 +90,7 @@ func (c *flushCluster) addNode(state *cluster.State, host cluster.Location) {
 	id := cluster.JournalID(len(c.nodes) + 1)
 	n := &flushingNode{cluster: c, journal: &cluster.Journal{ID: id, Address: fmt.Sprint(id), Location: host}}
 	n.flusher = NewFlusher(FlusherConfig{
-		Scheduler: task.System, Network: c, JournalID: id, Journal: n, Buffers: writebuffer.NewSet(task.System, 1<<20, 1),
+		Scheduler: task.System, Health: NewHealth(task.System), Network: c, JournalID: id, Journal: n, Buffers: writebuffer.NewSet(task.System, 1<<20, 1),
 		GetState: func() *cluster.State { return state }, Interval: time.Hour,
 	})
 	n.flusher.CountWrite(1)

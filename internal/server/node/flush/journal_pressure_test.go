@@ -21,7 +21,7 @@ func TestFlushesDoNotPauseWhileTheJournalIsNearlyFull(t *testing.T) {
 			ctx := admission.WithController(t.Context(), admission.NewController(task.System, 2))
 			journal := &flushingNode{cluster: &flushCluster{usedPercent: usedPercent}}
 			go NewFlusher(FlusherConfig{
-				Scheduler: task.System, Journal: journal, Buffers: writebuffer.NewSet(task.System, 1<<20, 1),
+				Scheduler: task.System, Health: NewHealth(task.System), Journal: journal, Buffers: writebuffer.NewSet(task.System, 1<<20, 1),
 				GetState: func() *cluster.State { return cluster.NewState(1, 1) },
 			}).Run(ctx)
 			time.Sleep(2 * flushCheckInterval)

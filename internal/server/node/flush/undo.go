@@ -32,7 +32,9 @@ type RangeUndo struct {
 // beginChange is called for each range that the step changes, and its result after the commit.
 func (f *Flusher) CommitUndoStep(ctx context.Context, undos []RangeUndo, beginChange func(rangeIndex uint32) (end func()),
 ) ([]RangeUndo, error) {
-	f.mutex.Lock()
+	if err := f.config.Health.WaitUnlessFailing(ctx, f.lockMutex); err != nil {
+		return nil, err
+	}
 	defer f.mutex.Unlock()
 	batch := undos[:min(len(undos), maxUndoStepRanges)]
 	updates := make([]writebuffer.Update, len(batch))
@@ -52,7 +54,11 @@ func (f *Flusher) CommitUndoStep(ctx context.Context, undos []RangeUndo, beginCh
 	}
 	for index, undo := range batch {
 		defer beginChange(undo.Range)()
-		defer f.config.Buffers.BeginUndo(undo.RangeEpoch, updates[index].Deltas)()
+		endUndo, err := f.config.Buffers.BeginUndo(updates[index].Base, updates[index].Deltas)
+		if err != nil {
+			return nil, err
+		}
+		defer endUndo()
 	}
 	skipped, err := f.config.Committer.flushTrees(ctx, updates, Maintenance{})
 	if err != nil {

@@ -16,12 +16,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// pendingSlices implements tree.PendingMutations for the slices that a range has in state.
+// pendingSlices implements tree.PendingMutations for the slices of record, which include that of its spilled mutations.
 type pendingSlices struct {
-	source     *Source
-	state      *cluster.State
-	rangeIndex uint32
-	selected   *selectedIdentities // It may be nil.
+	source   *Source
+	state    *cluster.State
+	record   *cluster.Range
+	selected *selectedIdentities // It may be nil.
 }
 
 // selectedIdentities lets the streams of a view share one read of the identities, which a replica sends only for the whole range.
@@ -33,8 +33,8 @@ type selectedIdentities struct {
 }
 
 // openPendingSlices returns a reader for the streams of ids, or for all streams if ids is nil.
-func (s *Source) openPendingSlices(state *cluster.State, rangeIndex uint32, ids []series.StreamID) tree.PendingMutations {
-	pending := pendingSlices{source: s, state: state, rangeIndex: rangeIndex}
+func (s *Source) openPendingSlices(state *cluster.State, record *cluster.Range, ids []series.StreamID) tree.PendingMutations {
+	pending := pendingSlices{source: s, state: state, record: record}
 	if ids != nil {
 		pending.selected = &selectedIdentities{ids: ids, mutex: s.Scheduler.NewMutex()}
 	}
@@ -86,7 +86,7 @@ func (p pendingSlices) filterSlices(
 	if err := p.waitForConfirmedStore(ctx); err != nil {
 		return nil, series.Interval{}, err
 	}
-	deltas, interval, err := s.Slices.Filter(ctx, p.state, p.rangeIndex, filter)
+	deltas, interval, err := s.Slices.Filter(ctx, p.state, p.record, filter)
 	if err != nil {
 		return nil, interval, p.waitForNewerRoot(ctx, err)
 	}
@@ -96,8 +96,8 @@ func (p pendingSlices) filterSlices(
 // waitForConfirmedStore keeps a new node with a wrong object store from reporting the inherited root as lost.
 func (p pendingSlices) waitForConfirmedStore(ctx context.Context) error {
 	s := p.source
-	root := p.state.Ranges[p.rangeIndex].Root
-	if !task.TryReceive(s.StoreGate.Confirmed()) && s.StoreGate.HasRoot(ctx, root) {
+	isInherited := p.record.Pending[0].Epoch != p.record.Epoch
+	if !isInherited || (!task.TryReceive(s.StoreGate.Confirmed()) && s.StoreGate.HasRoot(ctx, p.record.Root)) {
 		return nil
 	}
 	for !task.TryReceive(s.StoreGate.Confirmed()) {
@@ -115,20 +115,20 @@ func (p pendingSlices) waitForConfirmedStore(ctx context.Context) error {
 
 // isObsolete reports whether the range is replayed or transferred in state.
 func (p pendingSlices) isObsolete(state *cluster.State) bool {
-	record := state.Ranges[p.rangeIndex]
-	return record.Epoch != p.state.Ranges[p.rangeIndex].Epoch || len(record.Pending) == 0
+	current, last := state.Ranges[p.record.Index], p.record.Pending[len(p.record.Pending)-1]
+	return current.Epoch != p.record.Epoch || !current.Flushed.Before(cluster.Position{Epoch: last.Epoch, Sequence: max(last.End, 1)})
 }
 
 // waitForNewerRoot returns tree.ErrPendingReplayed once a new snapshot will not fail with cause again.
 // After a release, that only needs the mirror to catch up. Otherwise the replicas cannot
 // filter the slices, and the query waits for the replay.
 func (p pendingSlices) waitForNewerRoot(ctx context.Context, cause error) error {
-	base, isReleased := p.state.Ranges[p.rangeIndex], errors.Is(cause, group.ErrReleased)
+	base, isReleased := p.state.Ranges[p.record.Index], errors.Is(cause, group.ErrReleased)
 	err := p.source.waitForReplay(ctx, func(state *cluster.State) []uint32 {
-		if p.isObsolete(state) || (isReleased && state.Ranges[p.rangeIndex].Flushed != base.Flushed) {
+		if p.isObsolete(state) || (isReleased && state.Ranges[p.record.Index].Flushed != base.Flushed) {
 			return nil
 		}
-		return []uint32{p.rangeIndex}
+		return []uint32{p.record.Index}
 	})
 	if err != nil {
 		return series.AsError(err).WithPrefix("%v", cause)
@@ -142,12 +142,11 @@ func SkipPending(pending tree.PendingMutations, position cluster.Position) tree.
 	if !isPending {
 		return nil
 	}
-	record := skipSlices(remaining.state.Ranges[remaining.rangeIndex], position)
+	record := skipSlices(remaining.record, position)
 	if len(record.Pending) == 0 {
 		return nil
 	}
-	remaining.state, remaining.selected = remaining.state.Clone(), nil
-	remaining.state.Ranges[remaining.rangeIndex] = record
+	remaining.record, remaining.selected = record, nil
 	return remaining
 }
 

@@ -6,6 +6,7 @@ package readview
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -59,8 +60,8 @@ func (s *Source) Open(ctx context.Context, indexes []uint32, selection map[uint3
 	hold := s.Pins.NewHold(s.Journal.ID)
 	snapshots, err := s.Buffers.Read(writebuffer.Query{
 		Ranges: ranges, Streams: selection, OmitsPoints: selection == nil, GetState: hold.PinRange,
-		OpenPending: func(state *cluster.State, rangeIndex uint32) tree.PendingMutations {
-			return s.openPendingSlices(state, rangeIndex, selection[rangeIndex])
+		OpenPending: func(state *cluster.State, record *cluster.Range) tree.PendingMutations {
+			return s.openPendingSlices(state, record, selection[record.Index])
 		},
 		ConfirmOpen: func() error { return s.Writer.ConfirmOpen(ctx) },
 		WaitForUndo: func(done <-chan struct{}) error {
@@ -112,6 +113,15 @@ func (s *Source) ReadFlushed(ctx context.Context, indexes []uint32, pinRange fun
 	return records, err
 }
 
+// WaitForSpilled returns once none of the ranges of indexes has spilled mutations.
+func (s *Source) WaitForSpilled(ctx context.Context, indexes []uint32) error {
+	return s.waitForReplay(ctx, func(state *cluster.State) []uint32 {
+		return slices.DeleteFunc(slices.Clone(indexes), func(index uint32) bool {
+			return s.Buffers.AddSpilledSlice(state.Ranges[index]) == state.Ranges[index]
+		})
+	})
+}
+
 func (s *Source) waitForReplay(ctx context.Context, listReplaying func(*cluster.State) []uint32) error {
 	_, err := s.ConfigStore.WaitUntil(ctx, func(state *cluster.State) bool {
 		replaying := listReplaying(state)
@@ -122,7 +132,7 @@ func (s *Source) waitForReplay(ctx context.Context, listReplaying func(*cluster.
 	})
 	if err != nil {
 		return series.Errorf(series.CodeUnavailable,
-			"node %s is still replaying the journal of a failed node: %v", s.Journal.Node, err)
+			"node %s is still replaying writes from a journal: %v", s.Journal.Node, err)
 	}
 	return nil
 }

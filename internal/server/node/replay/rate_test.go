@@ -28,20 +28,19 @@ type timedCluster struct {
 	commitCount atomic.Int64
 }
 
-func (c *timedCluster) Read(_ context.Context, state *cluster.State, rangeIndex uint32, maxBytes int64,
+func (c *timedCluster) Read(_ context.Context, _ *cluster.State, base *cluster.Range, maxBytes int64,
 	visit func(*pb.ReadSliceResponse) bool,
 ) (uint64, error) {
 	time.Sleep(c.latency)
-	record := state.Ranges[rangeIndex]
-	last := record.Flushed.Sequence
-	for shouldContinue := true; shouldContinue && maxBytes > 0 && last < record.Pending[0].End; last++ {
+	last := base.Flushed.Sequence
+	for shouldContinue := true; shouldContinue && maxBytes > 0 && last < base.Pending[0].End; last++ {
 		shouldContinue = visit(&pb.ReadSliceResponse{Blocks: [][]byte{c.block}})
 		maxBytes -= int64(len(c.block))
 	}
 	return last, nil
 }
 
-func (c *timedCluster) CommitUpdates(_ context.Context, updates []writebuffer.Update) (tree.SkippedRangesError, error) {
+func (c *timedCluster) CommitReplay(_ context.Context, updates []writebuffer.Update) (tree.SkippedRangesError, error) {
 	time.Sleep(c.latency)
 	state := c.state.Load().Clone()
 	for _, update := range updates {

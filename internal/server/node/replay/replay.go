@@ -1,4 +1,4 @@
-// Package replay moves the journal slices that a node's ranges have inherited into tree storage.
+// Package replay moves the journal slices that a node's ranges have inherited, and those of their spilled mutations, into tree storage.
 //
 // Invariant: the slices of a range are committed in order, in steps of bounded
 // memory, so that the next owner continues after the last committed step.
@@ -28,17 +28,19 @@ const (
 	maxConcurrentReads = 6
 	minReadBytes       = 2 << 20
 	replayRetryDelay   = 250 * time.Millisecond
+	// After a failed commit, a step has at most probeStepBytes, so that an outage of the object store costs little processor time.
+	probeStepBytes = 64 << 10
 )
 
 // SliceReader is *group.SliceReader.
 type SliceReader interface {
-	Read(ctx context.Context, state *cluster.State, rangeIndex uint32, maxBytes int64,
+	Read(ctx context.Context, state *cluster.State, base *cluster.Range, maxBytes int64,
 		visit func(*pb.ReadSliceResponse) (shouldContinue bool)) (last uint64, err error)
 }
 
-// Committer is the part of *flush.Committer that a Replayer uses.
+// Committer is *flush.Flusher.
 type Committer interface {
-	CommitUpdates(ctx context.Context, updates []writebuffer.Update) (unreadable tree.SkippedRangesError, err error)
+	CommitReplay(ctx context.Context, updates []writebuffer.Update) (unreadable tree.SkippedRangesError, err error)
 }
 
 // Config describes a Replayer.
@@ -49,28 +51,36 @@ type Config struct {
 	Slices    SliceReader
 	Committer Committer
 	GetState  func() *cluster.State
+	// AddSpilledSlice, unless nil, is that of writebuffer.Set.
+	AddSpilledSlice func(*cluster.Range) *cluster.Range
 	// StepBytes is about the most that a step reads before it flushes. The default is 32 MiB.
 	StepBytes int64
-	// AddMarks receives the marks of the blocks that a step is about to commit, if they have any. An error prevents that commit.
+	// AddMarks receives the marks of the inherited blocks that a step is about to commit, if they have any. An error prevents that commit.
 	AddMarks func(ctx context.Context, base *cluster.Range, replayed dedup.Table) error
-	// OnRead, if not nil, receives all blocks of the first pending slice of base that a step is about to commit.
+	// OnRead, if not nil, receives all blocks of the first pending slice of base, if inherited, that a step is about to commit.
 	OnRead func(base *cluster.Range, blocks []Block)
 }
 
 // Replayer replays the ranges of one journal. It is safe for concurrent use.
 type Replayer struct {
-	config        Config
-	hasWork       task.Signal
-	replayedBytes atomic.Int64
+	config          Config
+	hasWork         task.Signal
+	replayedBytes   atomic.Int64
+	hasCommitFailed atomic.Bool
 
 	mutex     sync.Mutex
 	isAwaited map[uint32]bool
 	hasFailed map[uint32]bool
+	// lastSteps has the value of stepCount at the last step of each pending range.
+	lastSteps map[uint32]int
+	stepCount int
 }
 
 // New returns a replayer that starts with Run.
 func New(config Config) *Replayer {
-	return &Replayer{config: config, hasWork: task.NewSignal(), isAwaited: map[uint32]bool{}, hasFailed: map[uint32]bool{}}
+	return &Replayer{
+		config: config, hasWork: task.NewSignal(), isAwaited: map[uint32]bool{}, hasFailed: map[uint32]bool{}, lastSteps: map[uint32]int{},
+	}
 }
 
 // GetReplayedBytes returns the bytes that were read from journals.
@@ -83,7 +93,10 @@ func (r *Replayer) ApplyChanges(changed []*cluster.Range) {
 	}
 }
 
-// IsFinished reports whether state has no range to replay.
+// NotifySpill starts the replay of the ranges that have just spilled.
+func (r *Replayer) NotifySpill() { r.hasWork.Notify() }
+
+// IsFinished reports whether state has no inherited slice to replay.
 func (r *Replayer) IsFinished(state *cluster.State) bool {
 	return !slices.ContainsFunc(state.Ranges, r.isPending)
 }
@@ -99,15 +112,20 @@ func (r *Replayer) Prioritize(index uint32) {
 	r.isAwaited[index] = true
 }
 
-// listPending returns the ranges to replay: awaited ones first, failed ones last.
+// listPending returns the ranges to replay: awaited ones first, failed ones last. The others
+// take turns, because a segment is freed only when all of its ranges have advanced past it.
 func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var awaited, others, failed []*cluster.Range
 	for _, record := range state.Ranges {
+		if record.Owner == r.config.JournalID && r.config.AddSpilledSlice != nil {
+			record = r.config.AddSpilledSlice(record)
+		}
 		switch {
 		case !r.isPending(record):
 			delete(r.isAwaited, record.Index)
+			delete(r.lastSteps, record.Index)
 		case r.hasFailed[record.Index]:
 			failed = append(failed, record)
 		case r.isAwaited[record.Index]:
@@ -116,6 +134,7 @@ func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 			others = append(others, record)
 		}
 	}
+	slices.SortStableFunc(others, func(a, b *cluster.Range) int { return cmp.Compare(r.lastSteps[a.Index], r.lastSteps[b.Index]) })
 	return slices.Concat(awaited, others, failed)
 }
 
@@ -139,6 +158,9 @@ func (r *Replayer) replayPending(ctx context.Context) {
 			return
 		}
 		step := &replayStep{limitBytes: cmp.Or(r.config.StepBytes, defaultStepBytes)}
+		if r.hasCommitFailed.Load() {
+			step.limitBytes = min(step.limitBytes, probeStepBytes)
+		}
 		updates := r.readStep(ctx, state, pending, step)
 		if hasAdvanced := previous.wait(); !hasAdvanced && (len(previous.ranges) > 0 || len(updates) == 0) {
 			scheduler.Sleep(ctx, replayRetryDelay)
@@ -178,10 +200,13 @@ func (c runningCommit) wait() (hasAdvanced bool) {
 
 // commitStep reports whether any range advanced.
 func (r *Replayer) commitStep(ctx context.Context, updates []writebuffer.Update) bool {
-	unreadable, err := r.config.Committer.CommitUpdates(ctx, updates)
+	unreadable, err := r.config.Committer.CommitReplay(ctx, updates)
+	r.hasCommitFailed.Store(err != nil)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.stepCount++
 	for _, update := range updates {
+		r.lastSteps[update.Base.Index] = r.stepCount
 		r.hasFailed[update.Base.Index] = unreadable[update.Base.Index] != nil
 	}
 	return err == nil && len(unreadable) < len(updates)
@@ -223,7 +248,7 @@ func (r *Replayer) readRange(
 ) (writebuffer.Update, error) {
 	var cost time.Duration
 	var replayedMarks dedup.Table
-	last, err := r.config.Slices.Read(ctx, state, record.Index, maxBytes, func(response *pb.ReadSliceResponse) bool {
+	last, err := r.config.Slices.Read(ctx, state, record, maxBytes, func(response *pb.ReadSliceResponse) bool {
 		sizeBytes := response.SizeVT()
 		r.replayedBytes.Add(int64(sizeBytes))
 		cost += admission.MessageCost + time.Duration(sizeBytes)*admission.EncodedByteCost
@@ -233,7 +258,8 @@ func (r *Replayer) readRange(
 	})
 	// A wait during the read would look like a slow replica.
 	err = errors.Join(err, read.err, admission.Charge(ctx, admission.Flush, cost))
-	if err == nil && !replayedMarks.IsEmpty() {
+	isInherited := record.Pending[0].Epoch != record.Epoch // The node has the marks of its own records.
+	if err == nil && isInherited && !replayedMarks.IsEmpty() {
 		err = r.config.AddMarks(ctx, record, replayedMarks)
 	}
 	if err != nil {
@@ -242,7 +268,7 @@ func (r *Replayer) readRange(
 	if last == record.Flushed.Sequence && last < record.Pending[0].End {
 		return writebuffer.Update{}, nil
 	}
-	if r.config.OnRead != nil {
+	if isInherited && r.config.OnRead != nil {
 		r.config.OnRead(record, read.blocks)
 	}
 	return writebuffer.Update{Base: record, Deltas: read.deltas, Sequence: last}, nil

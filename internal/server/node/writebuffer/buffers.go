@@ -1,7 +1,7 @@
 // Package writebuffer holds the committed mutations of a node that are not yet
 // in tree storage, and decides what a flush and a query see of them.
 //
-// The write path only adds to a queue: Add, Remove, Enqueue and EnqueueFreeze never
+// The write path only adds to a queue: Add, Remove, Enqueue, EnqueueFreeze and EnqueueSpill never
 // wait for work on the buffers. ApplyQueued does that work, and locks one range at a time.
 package writebuffer
 
@@ -52,6 +52,9 @@ type Set struct {
 	// takeCount counts the calls of takeQueue, so applyMutex also permits reading it.
 	takeCount uint64
 
+	// spilled has the latest epoch with a spill of each range, by index. Its value is immutable.
+	spilled atomic.Pointer[map[uint32]*Range]
+
 	// applyMutex keeps the queue's batches in order, and guards the remaining
 	// fields. It precedes queueMutex and the mutex of a Range.
 	applyMutex     task.Mutex
@@ -65,6 +68,8 @@ type Set struct {
 type Range struct {
 	cluster.RangeEpoch
 	isStopped atomic.Bool
+	// spilledSequence is the last record of the last spill. It changes only while mutex is held.
+	spilledSequence atomic.Uint64
 	// sizeBytes is frozenBytes plus the size of the buffers.
 	sizeBytes atomic.Int64
 	// hasDeletion makes a flush include the range even if its buffers are empty: the deletion
@@ -77,8 +82,11 @@ type Range struct {
 	frozen  Deltas
 	// frozenBytes is the range's part of the frozenBytes of its Set.
 	frozenBytes int64
-	isDiscarded bool
-	undo        *undoCommit
+	// isFlushing is set while a Frozen has the range. spilledFrozenBytes is the memory that only that Frozen still retains.
+	isFlushing         bool
+	spilledFrozenBytes int64
+	isDiscarded        bool
+	undo               *undoCommit
 }
 
 // IsServed reports whether the range accepts writes and queries.

@@ -21,47 +21,51 @@ type Update struct {
 	Undone tree.DeletionSet
 }
 
+// Evictions lists, by range index, the streams without a mutation since the previous flush or spill. The Set has forgotten them.
+type Evictions map[uint32][]series.StreamID
+
 // Frozen is the input of one flush. At most one exists for a Set at a time.
 type Frozen struct {
 	// IsComplete reports that no range with a mutation was left out.
 	IsComplete bool
-	// Evicted lists, by range index, the streams without a mutation since the
-	// previous flush. The Set has forgotten them.
-	Evicted  map[uint32][]series.StreamID
+	// Spilled has the indexes of the ranges that were left out because they have spilled mutations.
+	Spilled  []uint32
+	Evicted  Evictions
 	set      *Set
 	sequence uint64
-	ranges   []*Range
+	ranges   []frozenRange
 }
 
-// PendingFreeze is a position in the queue at which the mutations move out of the buffers.
-type PendingFreeze struct {
-	set      *Set
-	state    *cluster.State
-	sequence uint64
-	// mutationCount is the number of queued mutations before the freeze.
-	mutationCount int
-	result        *Frozen
+// frozenRange keeps its deltas after a spill, because a running flush reads them.
+type frozenRange struct {
+	*Range
+	deltas Deltas
 }
 
-// EnqueueFreeze begins a flush of the mutations so far, which must be exactly those of the records
-// up to sequence. The flush leaves out the ranges with inherited slices, which must be flushed
-// first. The mutations stay visible to snapshots until Frozen.Drop.
-func (b *Set) EnqueueFreeze(state *cluster.State, sequence uint64) *PendingFreeze {
-	b.queueMutex.Lock()
-	defer b.queueMutex.Unlock()
-	b.queue.freeze = &PendingFreeze{set: b, state: state, sequence: sequence, mutationCount: len(b.queue.mutations)}
-	return b.queue.freeze
+// Pending is the result of a freeze or a spill that is still in the queue.
+type Pending[Result any] struct {
+	set    *Set
+	result Result
 }
 
-// Wait applies the queue, and returns the input of the flush.
-func (p *PendingFreeze) Wait() *Frozen {
+// Wait applies the queue, and returns the result.
+func (p *Pending[Result]) Wait() Result {
 	p.set.ApplyQueued()
 	return p.result
 }
 
+// EnqueueFreeze begins a flush of the mutations so far, which must be exactly those of the records
+// up to sequence. The flush leaves out the ranges with inherited slices or spilled mutations, which must be
+// flushed first. The mutations stay visible to snapshots until Frozen.Drop.
+func (b *Set) EnqueueFreeze(state *cluster.State, sequence uint64) *Pending[*Frozen] {
+	pending := &Pending[*Frozen]{set: b}
+	b.enqueueBoundary(func() { pending.result = b.freezeBuffers(state, sequence) })
+	return pending
+}
+
 // freezeBuffers requires applyMutex.
 func (b *Set) freezeBuffers(state *cluster.State, sequence uint64) *Frozen {
-	frozen := &Frozen{IsComplete: true, Evicted: map[uint32][]series.StreamID{}, set: b, sequence: sequence}
+	frozen := &Frozen{IsComplete: true, Evicted: Evictions{}, set: b, sequence: sequence}
 	for r := range b.ranges {
 		// The next owner replays the mutations of a range that was transferred.
 		if record := state.Ranges[r.Range]; record.Epoch <= r.Epoch {
@@ -75,25 +79,23 @@ func (b *Set) freezeBuffers(state *cluster.State, sequence uint64) *Frozen {
 func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen, includesIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for id, buffer := range r.streams {
-		if buffer.IsEmpty() && r.frozen[id] == nil {
-			delete(r.streams, id)
-			b.evictionCount++
-			frozen.Evicted[r.Range] = append(frozen.Evicted[r.Range], id)
-		}
+	b.evictIdleStreams(r, frozen.Evicted)
+	if r.hasSpilledMutations(record) {
+		frozen.IsComplete, frozen.Spilled = false, append(frozen.Spilled, r.Range)
+		return
 	}
-	if len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil && !includesIdle {
+	if r.isIdle() && !includesIdle {
 		return
 	}
 	if record.Flushed.Epoch != r.Epoch {
 		frozen.IsComplete = false
 		return
 	}
-	frozen.ranges = append(frozen.ranges, r)
-	r.hasDeletion = false
+	r.hasDeletion, r.isFlushing = false, true
 	if r.frozen == nil {
 		r.frozen = make(Deltas, len(r.streams))
 	}
+	frozen.ranges = append(frozen.ranges, frozenRange{r, r.frozen})
 	var movedBytes int64
 	for id, buffer := range r.streams {
 		if !buffer.IsEmpty() {
@@ -106,13 +108,27 @@ func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen, inclu
 	b.activeBytes.Add(-movedBytes)
 }
 
+// evictIdleStreams requires applyMutex and the mutex of r.
+func (b *Set) evictIdleStreams(r *Range, evicted Evictions) {
+	for id, buffer := range r.streams {
+		if buffer.IsEmpty() && r.frozen[id] == nil {
+			delete(r.streams, id)
+			b.evictionCount++
+			evicted[r.Range] = append(evicted[r.Range], id)
+		}
+	}
+}
+
+// isIdle reports whether r has no mutation in memory. It follows evictIdleStreams, with the same locks.
+func (r *Range) isIdle() bool { return len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil }
+
 // ListUpdates returns, in range order, the updates that state does not show as
 // committed, apart from those of ranges that were transferred.
 func (f *Frozen) ListUpdates(state *cluster.State) []Update {
 	var updates []Update
 	for _, r := range f.ranges {
-		if base := state.Ranges[r.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < f.sequence {
-			updates = append(updates, Update{Base: base, Deltas: r.frozen, Sequence: f.sequence})
+		if base := state.Ranges[r.RangeEpoch.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < f.sequence {
+			updates = append(updates, Update{Base: base, Deltas: r.deltas, Sequence: f.sequence})
 		}
 	}
 	slices.SortFunc(updates, func(a, b Update) int { return cmp.Compare(a.Base.Index, b.Base.Index) })
@@ -122,22 +138,47 @@ func (f *Frozen) ListUpdates(state *cluster.State) []Update {
 // Postpone removes a range from this flush. Its mutations stay visible to
 // snapshots, and the next flush includes them before the later ones.
 func (f *Frozen) Postpone(rangeIndex uint32) {
-	f.IsComplete = false
-	f.ranges = slices.DeleteFunc(f.ranges, func(r *Range) bool { return r.Range == rangeIndex })
+	f.removeRanges(func(r *Range) bool { return r.Range == rangeIndex })
+}
+
+// RemoveSpilled removes the ranges that have spilled since the freeze, which frees their memory. A replay flushes them instead.
+func (f *Frozen) RemoveSpilled() {
+	f.removeRanges(func(r *Range) bool {
+		isSpilled := r.spilledSequence.Load() >= f.sequence
+		if isSpilled {
+			f.Spilled = append(f.Spilled, r.Range)
+		}
+		return isSpilled
+	})
+}
+
+func (f *Frozen) removeRanges(isRemoved func(*Range) bool) {
+	f.ranges = slices.DeleteFunc(f.ranges, func(r frozenRange) bool {
+		if !isRemoved(r.Range) {
+			return false
+		}
+		f.IsComplete = false
+		f.set.endFlush(r.Range, false)
+		return true
+	})
 }
 
 // Drop discards the mutations, once the node's mirror has no updates left.
 func (f *Frozen) Drop() {
 	for _, r := range f.ranges {
-		f.set.dropFrozen(r)
+		f.set.endFlush(r.Range, true)
 	}
 }
 
-func (b *Set) dropFrozen(r *Range) {
+func (b *Set) endFlush(r *Range, dropsFrozen bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.frozen = nil
-	b.releaseFrozenBytes(r)
+	b.frozenBytes.Add(-r.spilledFrozenBytes)
+	r.isFlushing, r.spilledFrozenBytes = false, 0
+	if dropsFrozen {
+		r.frozen = nil
+		b.releaseFrozenBytes(r)
+	}
 }
 
 // releaseFrozenBytes requires the mutex of r.

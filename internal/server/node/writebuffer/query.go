@@ -18,9 +18,11 @@ type Query struct {
 	// OmitsPoints selects memtable.Buffer.SnapshotIdentity, which suffices to list streams.
 	OmitsPoints bool
 	// WaitForReplay returns nil once listReplaying returns no range index for the node's mirror.
+	// It suits only a caller that uses only the roots, because the snapshots then omit spilled mutations.
 	WaitForReplay func(listReplaying func(*cluster.State) []uint32) error
-	// OpenPending, if not nil, replaces WaitForReplay. It returns a reader of the pending slices of a range in state.
-	OpenPending func(state *cluster.State, rangeIndex uint32) tree.PendingMutations
+	// OpenPending, if not nil, replaces WaitForReplay. It returns a reader of the pending slices of record, which is
+	// that of state, with the slice of its spilled mutations.
+	OpenPending func(state *cluster.State, record *cluster.Range) tree.PendingMutations
 	// ConfirmOpen is the read barrier.
 	ConfirmOpen func() error
 	// WaitForUndo returns nil once done is closed. It is nil if the caller uses only the roots.
@@ -48,20 +50,20 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 	b.ApplyQueued()
 	snapshots := make(map[uint32]tree.RangeState, len(query.Ranges))
 	for _, r := range query.Ranges {
-		state, deltas, undoDone := r.takeSnapshot(query)
-		for undoDone != nil && query.WaitForUndo != nil {
-			if err := query.WaitForUndo(undoDone); err != nil {
+		taken := r.takeSnapshot(query)
+		for taken.undoDone != nil && query.WaitForUndo != nil {
+			if err := query.WaitForUndo(taken.undoDone); err != nil {
 				return nil, err
 			}
-			state, deltas, undoDone = r.takeSnapshot(query)
+			taken = r.takeSnapshot(query)
 		}
-		record := state.Ranges[r.Range]
+		record := taken.record
 		if !r.IsServed() || record.Epoch != r.Epoch {
 			return nil, NewNotServedError(r.Range)
 		}
-		snapshot := tree.RangeState{Root: record.Root, Deltas: deltas}
-		if len(record.Pending) > 0 {
-			snapshot.Pending = query.OpenPending(state, r.Range)
+		snapshot := tree.RangeState{Root: record.Root, Deltas: taken.deltas}
+		if len(record.Pending) > 0 && query.OpenPending != nil {
+			snapshot.Pending = query.OpenPending(taken.state, record)
 		}
 		snapshots[r.Range] = snapshot
 	}
@@ -82,10 +84,17 @@ func (q Query) waitForReplay() error {
 	})
 }
 
-// takeSnapshot returns the mutations of a range, and the state with the root and the slices
+// rangeSnapshot is the buffered mutations of a range, and the record with the root and the slices
 // that they apply to. That root may already hold the frozen mutations, which is harmless.
-// If undoDone is not nil, the metadata of the snapshot is invalid, and the call must be repeated once it is closed.
-func (r *Range) takeSnapshot(query Query) (_ *cluster.State, _ Deltas, undoDone <-chan struct{}) {
+type rangeSnapshot struct {
+	state  *cluster.State
+	record *cluster.Range
+	deltas Deltas
+	// If undoDone is not nil, the metadata of the snapshot is invalid, and it must be taken again once that is closed.
+	undoDone <-chan struct{}
+}
+
+func (r *Range) takeSnapshot(query Query) rangeSnapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	ids, snapshotBuffer := query.Streams[r.Range], (*memtable.Buffer).Snapshot
@@ -101,7 +110,8 @@ func (r *Range) takeSnapshot(query Query) (_ *cluster.State, _ Deltas, undoDone 
 			deltas[id] = unflushed
 		}
 	}
-	return query.GetState(r.Range), deltas, r.undo.findConflict(deltas)
+	state := query.GetState(r.Range)
+	return rangeSnapshot{state, r.addSpilledSlice(state.Ranges[r.Range]), deltas, r.undo.findConflict(deltas)}
 }
 
 // snapshotStream returns the unflushed mutations of the stream id. It requires the mutex.

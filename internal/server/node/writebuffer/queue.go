@@ -37,7 +37,21 @@ type queue struct {
 	// estimatedBytes is the part of the Set's activeBytes that stands for mutations.
 	estimatedBytes int64
 	reservedBytes  int64
-	freeze         *PendingFreeze // It may be nil.
+	boundaries     []boundary
+}
+
+// boundary is a position in the queue at which a freeze or a spill takes the mutations out of the buffers.
+type boundary struct {
+	// mutationCount is the number of queued mutations before it.
+	mutationCount int
+	// apply requires applyMutex.
+	apply func()
+}
+
+func (b *Set) enqueueBoundary(apply func()) {
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queue.boundaries = append(b.queue.boundaries, boundary{len(b.queue.mutations), apply})
 }
 
 func (q *queue) getSizeBytes() int64 {
@@ -131,13 +145,13 @@ func (b *Set) applyQueue(mode application) {
 	for _, added := range taken.addedRanges {
 		b.ranges[added] = true
 	}
-	remaining, workerCount := taken.mutations, int(taken.getSizeBytes()/mode.bytesPerWorker)
-	if freeze := taken.freeze; freeze != nil {
-		b.applyMutations(mode.pacing, remaining[:freeze.mutationCount], workerCount)
-		remaining = remaining[freeze.mutationCount:]
-		freeze.result = b.freezeBuffers(freeze.state, freeze.sequence)
+	appliedCount, workerCount := 0, int(taken.getSizeBytes()/mode.bytesPerWorker)
+	for _, next := range taken.boundaries {
+		b.applyMutations(mode.pacing, taken.mutations[appliedCount:next.mutationCount], workerCount)
+		appliedCount = next.mutationCount
+		next.apply()
 	}
-	b.applyMutations(mode.pacing, remaining, workerCount)
+	b.applyMutations(mode.pacing, taken.mutations[appliedCount:], workerCount)
 	for _, removed := range taken.removedRanges {
 		b.discardRange(removed)
 	}

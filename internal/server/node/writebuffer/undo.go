@@ -15,19 +15,23 @@ type undoCommit struct {
 	done       chan struct{}
 }
 
-// BeginUndo orders the descriptions in deltas, a step of an undo of the range key, after the mutations
+// BeginUndo orders the descriptions in deltas, a step of an undo of the range base, after the mutations
 // so far and before the later ones. It modifies deltas. Call end once the commit has succeeded or failed.
-func (b *Set) BeginUndo(key cluster.RangeEpoch, deltas Deltas) (end func()) {
+func (b *Set) BeginUndo(base *cluster.Range, deltas Deltas) (end func(), _ error) {
 	b.ApplyQueued()
 	b.applyMutex.Lock()
 	defer b.applyMutex.Unlock()
 	for r := range b.ranges {
-		if r.RangeEpoch == key {
-			r.beginUndo(deltas)
-			return r.endUndo
+		if r.Range != base.Index || r.Epoch != base.Epoch {
+			continue
 		}
+		if r.hasSpilledMutations(base) {
+			return nil, series.Errorf(series.CodeUnavailable, "range %d must first replay its spilled writes", base.Index)
+		}
+		r.beginUndo(deltas)
+		return r.endUndo, nil
 	}
-	return func() {} // The range was transferred, so the commit omits it.
+	return func() {}, nil // The range was transferred, so the commit omits it.
 }
 
 func (r *Range) beginUndo(deltas Deltas) {

@@ -20,7 +20,10 @@ func (f *fixture) beginUndo() (_ *series.Stream, end func()) {
 	var buffer memtable.Buffer
 	buffer.Describe(series.Stream{ID: streamID, Name: "deleted"})
 	deltas := writebuffer.Deltas{streamID: {buffer.Take()}}
-	end = f.set.BeginUndo(f.owned.RangeEpoch, deltas)
+	end, err := f.set.BeginUndo(f.state.Ranges[0], deltas)
+	if err != nil {
+		panic(err)
+	}
 	return deltas[streamID][0].Stream(), end
 }
 

@@ -1,0 +1,106 @@
+package flush
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+const (
+	// spillWatermark is below the lowest utilization of the buffers at which a write can be refused.
+	spillWatermark = 0.7
+	// A spill frees at least 1/minSpillDivisor of the space that no running flush holds.
+	minSpillDivisor = 4
+	// A flush without progress for spillStallTimeout is not expected to free the buffers in time.
+	spillStallTimeout = time.Second
+)
+
+var spillCount = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_node_spills_total",
+	Help: "Times that the node has discarded buffered writes which it could not flush. It reads them from its journal instead."})
+
+func (f *Flusher) needsBufferSpace() bool {
+	buffers := f.config.Buffers
+	return buffers.GetSpace().GetUtilization() >= spillWatermark && buffers.ActiveBytes() >= buffers.ActiveLimitBytes()/minSpillDivisor
+}
+
+// runSpills keeps space in the buffers while flushes are blocked, until ctx ends.
+//
+// Afterwards, the ranges that must first replay keep spilling for as long as that has lasted, which suffices for a replay at twice the
+// write rate. Without that limit, a producer that is faster than the replay would fill the journal, instead of being slowed by the buffers.
+func (f *Flusher) runSpills(ctx context.Context) {
+	var catchUpTime time.Duration
+	checkedAt := f.scheduler.Now()
+	for f.scheduler.Wait(ctx, f.spillMayBeDue) {
+		elapsed, isBlocked := f.scheduler.Since(checkedAt).Abs(), f.config.Health.isBlocked(spillStallTimeout)
+		checkedAt = f.scheduler.Now()
+		if isBlocked {
+			catchUpTime += elapsed
+		} else {
+			catchUpTime = max(catchUpTime-elapsed, 0)
+		}
+		// After the loss of a majority, the buffers may have the only copy.
+		if !f.needsBufferSpace() || (!isBlocked && catchUpTime == 0) || f.config.GetState().HasLostMajority(f.config.JournalID) {
+			continue
+		}
+		if !f.spillBuffers(ctx, isBlocked) {
+			f.scheduler.Sleep(ctx, flushCheckInterval)
+		}
+	}
+}
+
+// spillBuffers reports whether it has freed enough space.
+func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (hasSpace bool) {
+	state := f.config.GetState()
+	hadSpilled := f.config.Buffers.CountSpilledRanges(state) > 0
+	isReplaying := func(r *cluster.Range) bool { return r.Owner == f.config.JournalID && len(r.Pending) > 0 }
+	if !includesFlushable && !hadSpilled && !slices.ContainsFunc(state.Ranges, isReplaying) {
+		return false
+	}
+	if !hadSpilled {
+		slog.Warn("the buffers are full and cannot be flushed; keeping their writes only in the journal", "buffered_bytes", f.config.Buffers.SizeBytes())
+	}
+	var pending *writebuffer.Pending[writebuffer.Evictions]
+	err := f.closeSegment(ctx, func(last uint64) {
+		pending = f.config.Buffers.EnqueueSpill(f.config.GetState(), last, includesFlushable)
+	})
+	if err != nil {
+		return false // The journal is closed.
+	}
+	f.reportEvictions(pending.Wait())
+	spillCount.Inc()
+	f.config.OnSpilled()
+	return !f.needsBufferSpace()
+}
+
+// CommitReplay is Committer.CommitUpdates for a step of a replay. A range that replays only its spilled
+// mutations is also maintained, and may be in a running flush, so its commit must exclude those.
+func (f *Flusher) CommitReplay(ctx context.Context, updates []writebuffer.Update) (unreadable tree.SkippedRangesError, _ error) {
+	isSpilled := func(update writebuffer.Update) bool { return update.Base.Flushed.Epoch == update.Base.Epoch }
+	if !slices.ContainsFunc(updates, isSpilled) {
+		return f.config.Committer.CommitUpdates(ctx, updates)
+	}
+	if err := f.lockMutex(ctx); err != nil {
+		return nil, err
+	}
+	defer f.mutex.Unlock()
+	var rebased []writebuffer.Update
+	state := f.config.GetState()
+	for _, update := range updates {
+		if current := state.Ranges[update.Base.Index]; current.Epoch == update.Base.Epoch && current.Flushed == update.Base.Flushed {
+			update.Base = current
+			rebased = append(rebased, update)
+		}
+	}
+	if len(rebased) == 0 {
+		return nil, nil
+	}
+	return f.config.Committer.CommitUpdates(ctx, rebased)
+}
