@@ -48,7 +48,11 @@ func TestScenarioStoreOutage(t *testing.T) {
 				}
 				c.FindOwner(0).Crash(time.Second)
 				c.Sleep(outageTime/4 + conditions.MaxDelay + 2*time.Second)
-				if stall := c.GetMaxWriteLatency(start); stall > 500*time.Millisecond {
+				maxStall := 500 * time.Millisecond
+				if conditions.MaxDelay > 0 {
+					maxStall += time.Second // These buffers can fill before a flush counts as stalled.
+				}
+				if stall := c.GetMaxWriteLatency(start); stall > maxStall {
 					c.Fail("writes continue without the object store", "they stalled for %v", stall)
 				}
 			})
