@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -425,6 +426,7 @@ type NodeStatus struct {
 	IsExpiryLate         bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                         // A retention is set, and the expiry clock is over a day behind the wall clocks.
 	UnmigratedRangeCount uint32               `protobuf:"varint,57,opt,name=unmigrated_range_count,json=unmigratedRangeCount,proto3" json:"unmigrated_range_count,omitempty"` // Its ranges whose catalog or metadata list still has one copy.
 	CheckpointError      string               `protobuf:"bytes,58,opt,name=checkpoint_error,json=checkpointError,proto3" json:"checkpoint_error,omitempty"`                   // It is empty unless the node's checkpoints keep failing.
+	SpilledRangeCount    uint32               `protobuf:"varint,64,opt,name=spilled_range_count,json=spilledRangeCount,proto3" json:"spilled_range_count,omitempty"`          // Its ranges without a pending slice that must replay writes from its own journal.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *NodeStatus) GetCheckpointError() string {
 		return x.CheckpointError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetSpilledRangeCount() uint32 {
+	if x != nil {
+		return x.SpilledRangeCount
+	}
+	return 0
 }
 
 type PendingConfirmation struct {
@@ -1114,7 +1123,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +
 	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xd0\r\n" +
+	"\x14GetNodeStatusRequest\"\x80\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1156,7 +1165,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalled\x12$\n" +
 	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLate\x124\n" +
 	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCount\x12)\n" +
-	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointErrorB\x1b\n" +
+	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointError\x12.\n" +
+	"\x13spilled_range_count\x18@ \x01(\rR\x11spilledRangeCountB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x84\x01\n" +
 	"\x13PendingConfirmation\x12!\n" +

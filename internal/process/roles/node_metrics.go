@@ -27,12 +27,14 @@ func addNodeMetrics(samples server.Samples, component *node.Node, config node.Co
 	samples.AddGauge("node_buffered_bytes", "The memory of unflushed writes.", float64(status.BufferedBytes))
 	samples.AddGauge("node_unflushed_journal_bytes", "The journal bytes of unflushed writes.",
 		float64(status.UnflushedJournalBytes))
+	samples.AddGauge("node_spilled_ranges", "The ranges whose unflushed writes did not fit in the buffers, and are read from the journal.",
+		float64(status.SpilledRangeCount))
 	samples.AddGauge("node_flush_failing_seconds", "The time for which flushes have been failing.",
 		float64(status.FlushFailingMs)/1000)
 	samples.AddCounter("node_accepted_points_total", "The points that the node has journaled.",
 		float64(status.AcceptedPointCount))
 	samples.AddCounter("node_flushes_total", "The committed flushes and replay steps.", float64(status.FlushCount))
-	samples.AddCounter("node_replayed_bytes_total", "The bytes read from other nodes' journals.",
+	samples.AddCounter("node_replayed_bytes_total", "The bytes that replays have read from journals.",
 		float64(status.ReplayedBytes))
 	samples.AddGauge("node_write_stall_seconds", "The time for which records have waited with no commit, in steps of 0.1 s.",
 		float64(status.WriteStallMs)/1000)

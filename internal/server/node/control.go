@@ -56,6 +56,8 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		if record := state.Ranges[owned.Range]; len(record.Pending) > 0 {
 			status.ReplayingRanges = append(status.ReplayingRanges, owned.Range)
 			status.ReplayingEpochs = append(status.ReplayingEpochs, record.GetOldestEpoch())
+		} else if inc.buffers.AddSpilledSlice(record) != record {
+			status.SpilledRangeCount++
 		}
 		status.Ranges = append(status.Ranges, owned.Range)
 		status.PointsPerSecond = append(status.PointsPerSecond, owned.PointsPerSecond)

@@ -11,22 +11,30 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/bench/monitor"
 	"github.com/phasordb/phasordb/test/bench/workload"
 )
 
 const (
 	conditionTimeout      = 2 * time.Minute
+	fillTimeout           = 2 * time.Hour
 	conditionPollInterval = 50 * time.Millisecond
 )
 
+var quotaFractions = map[workload.Condition]float64{workload.ConditionJournalHalfFull: 0.5, workload.ConditionJournalMostlyFull: 0.8}
+
 // WaitFor returns when condition holds. The empty condition always holds.
 func (i *Injector) WaitFor(ctx context.Context, condition workload.Condition) error {
-	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
+	timeout := conditionTimeout
+	if quotaFractions[condition] > 0 {
+		timeout = fillTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	failure := i.checkPrecondition(ctx, condition)
 	for failure != nil {
 		if !task.System.Sleep(ctx, conditionPollInterval) {
-			return fmt.Errorf("wait at most %s for %q: %w: %w", conditionTimeout, condition, failure, ctx.Err())
+			return fmt.Errorf("wait at most %s for %q: %w: %w", timeout, condition, failure, ctx.Err())
 		}
 		latest := i.checkPrecondition(ctx, condition)
 		if ctx.Err() == nil {
@@ -43,12 +51,37 @@ func (i *Injector) checkPrecondition(ctx context.Context, condition workload.Con
 		if !i.IsJournalFull(ctx) {
 			return errors.New("most nodes accept writes")
 		}
+	case workload.ConditionJournalHalfFull, workload.ConditionJournalMostlyFull:
+		if used := i.measureQuotaFraction(ctx); used < quotaFractions[condition] {
+			return fmt.Errorf("%.0f%% of the journal quota is used", 100*used)
+		}
 	case workload.ConditionReassigned:
 		return i.checkReassigned(i.Monitor.Snapshot())
 	case workload.ConditionRecovered:
-		return i.checkRecovered(ctx)
+		if err := i.checkRecovered(ctx); err != nil {
+			return err
+		}
+		i.recordRecovery()
 	}
 	return nil
+}
+
+// measureQuotaFraction returns the highest utilization of a replica's quota.
+func (i *Injector) measureQuotaFraction(ctx context.Context) (fraction float64) {
+	for _, status := range i.Monitor.GetReplicaStatuses(ctx) {
+		fraction = max(fraction, float64(status.GetUsage().GetUsedBytes())/float64(max(status.GetUsage().GetQuotaBytes(), 1)))
+	}
+	return fraction
+}
+
+func (i *Injector) recordRecovery() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, event := range i.events {
+		if !event.EndedAt.IsZero() && event.RecoveredAt.IsZero() {
+			event.RecoveredAt = time.Now()
+		}
+	}
 }
 
 func (i *Injector) checkReassigned(state *cluster.State) error {
@@ -85,6 +118,11 @@ func (i *Injector) checkRecovered(ctx context.Context) error {
 	}
 	if !state.IsReady() {
 		return errors.New("a slice is pending")
+	}
+	for _, journal := range state.ListOpenJournals() {
+		if !hasFault[journal.Address] && monitor.GetNodeStatus(ctx, i.Dialer, journal.Address).GetSpilledRangeCount() > 0 {
+			return fmt.Errorf("%s has not replayed its spilled writes", journal.Node)
+		}
 	}
 	for _, process := range restored {
 		if !hasFault[process.Address()] && !i.Monitor.IsHealthy(ctx, process) {

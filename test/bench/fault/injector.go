@@ -35,6 +35,8 @@ type Event struct {
 	Process localcluster.Process // Zero for an action without targets.
 	// EndedAt is zero until the fault is undone.
 	StartedAt, EndedAt time.Time
+	// RecoveredAt is when workload.ConditionRecovered was first seen to hold after EndedAt, or zero.
+	RecoveredAt time.Time
 	// NodeStatus is that of a node just before the fault, or nil.
 	NodeStatus *pb.NodeStatus
 	// PendingRangeCount is the number of ranges that a node had yet to replay.

@@ -53,10 +53,13 @@ const (
 	// ConditionReassigned holds when every range has an owner that no fault has stopped.
 	ConditionReassigned Condition = "reassigned"
 	// ConditionRecovered holds when every fault with a duration has ended, no
-	// slice is pending, and the running journal replicas have caught up.
+	// slice is pending or spilled, and the running journal replicas have caught up.
 	ConditionRecovered Condition = "recovered"
 	// ConditionJournalFull holds when most nodes refuse writes for lack of journal space.
 	ConditionJournalFull Condition = "journal_full"
+	// These hold when a replica uses 50% and 80% of its quota.
+	ConditionJournalHalfFull   Condition = "journal_half_full"
+	ConditionJournalMostlyFull Condition = "journal_mostly_full"
 )
 
 // The targets that are resolved when their fault starts.

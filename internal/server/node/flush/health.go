@@ -155,8 +155,12 @@ func (h *Health) WaitUnlessFailing(ctx context.Context, wait func(context.Contex
 	waitContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	h.scheduler.Go(func() {
+		var duration time.Duration // That of GetFailure restarts when a stall ends with an error.
 		h.scheduler.Repeat(waitContext, flushCheckInterval, func() {
-			if duration, err := h.GetFailure(); duration >= callerTimeout {
+			reported, err := h.GetFailure()
+			if duration = max(duration+flushCheckInterval, reported); err == nil {
+				duration = 0
+			} else if duration >= callerTimeout {
 				cancel(series.Errorf(series.CodeUnavailable, "the node has been unable to flush for %v: %v", duration.Round(time.Second), err))
 			}
 		})

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -22,9 +19,6 @@ const (
 	// A flush without progress for spillStallTimeout is not expected to free the buffers in time.
 	spillStallTimeout = time.Second
 )
-
-var spillCount = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_node_spills_total",
-	Help: "Times that the node has discarded buffered writes which it could not flush. It reads them from its journal instead."})
 
 func (f *Flusher) needsBufferSpace() bool {
 	buffers := f.config.Buffers
@@ -75,7 +69,6 @@ func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (has
 		return false // The journal is closed.
 	}
 	f.reportEvictions(pending.Wait())
-	spillCount.Inc()
 	f.config.OnSpilled()
 	return !f.needsBufferSpace()
 }
