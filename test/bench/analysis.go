@@ -52,6 +52,9 @@ func (r *run) completeReport() {
 			UnflushedJournalBytes: event.NodeStatus.GetUnflushedJournalBytes(), PendingRangeCount: event.PendingRangeCount,
 			ElectionMs: findOffset(event.StartedAt, event.ElectedAt),
 		})
+		if event.Action == workload.ActionStopObjectStore {
+			report.Faults[len(report.Faults)-1].CatchUpMs = findOffset(event.EndedAt, event.RecoveredAt)
+		}
 	}
 	if r.monitor != nil {
 		r.reportTakeovers(r.monitor.Takeovers())

@@ -125,6 +125,8 @@ type FaultReport struct {
 	EndedAtMs *float64        `json:"ended_at_ms"`
 	// ElectionMs is the time from a fault of the etcd leader until another member leads.
 	ElectionMs *float64 `json:"election_ms,omitempty"`
+	// CatchUpMs is the time from the end of an outage of the object store until every write that it delayed is flushed.
+	CatchUpMs *float64 `json:"catch_up_ms,omitempty"`
 	// The state of a node just before the fault.
 	UnflushedJournalBytes int64 `json:"unflushed_journal_bytes,omitempty"`
 	PendingRangeCount     int   `json:"pending_range_count,omitempty"`

@@ -35,6 +35,12 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, fault := range elections[:min(len(elections), maxSummaryLines)] {
 		printLine("election", "%s (%s at %.1f s): election_ms=%.0f", fault.Process, fault.Action, fault.AtMs/1000, *fault.ElectionMs)
 	}
+	for _, fault := range r.Faults {
+		if fault.CatchUpMs != nil {
+			outageMs := *fault.EndedAtMs - fault.AtMs
+			printLine("outage", "%.1f s without the object store: catch_up_ms=%.0f, or %.1f times the live rate", outageMs/1000, *fault.CatchUpMs, 1 + outageMs / *fault.CatchUpMs)
+		}
+	}
 	for _, step := range r.Steps[:min(len(r.Steps), maxSummaryLines)] {
 		printLine("fault", "%s (%d processes at %.1f s): stall_at_start_ms=%s max_write_stall_ms=%s stall_after_end_ms=%s settled_ack_p99_ms=%s",
 			step.Action, len(step.Processes), step.AtMs/1000, formatOptional(step.StallAtStartMs, 1), formatOptional(step.MaxWriteStallMs, 1),

@@ -20,7 +20,7 @@ var (
 	globalActions = []Action{
 		ActionStopObjectStore, ActionEvictPageCache, ActionRestoreConfigStore, ActionCopyConfigStore, ActionRollBackConfigStore, ActionUndo,
 	}
-	conditions = []Condition{ConditionReassigned, ConditionRecovered, ConditionJournalFull}
+	conditions = []Condition{ConditionReassigned, ConditionRecovered, ConditionJournalFull, ConditionJournalHalfFull, ConditionJournalMostlyFull}
 	interfaces = []Interface{InterfaceFrames, InterfaceRuns, InterfaceHTTP}
 )
 
