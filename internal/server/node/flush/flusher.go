@@ -126,7 +126,7 @@ func (f *Flusher) CountWrite(journalBytes int64) {
 	if f.isBufferLarge() {
 		f.mayBeDue.Notify()
 	}
-	if f.needsBufferSpace() {
+	if f.config.Buffers.GetSpace().GetUtilization() >= 2*generationShare {
 		f.spillMayBeDue.Notify()
 	}
 }

@@ -12,17 +12,20 @@ import (
 )
 
 const (
-	// spillWatermark is below the lowest utilization of the buffers at which a write can be refused.
+	// Spills keep two generations of mutations in memory, each with up to generationShare of the limit and at least minGenerationShare.
+	generationShare    = 0.3
+	minGenerationShare = 0.05
+	// At spillWatermark, they discard both. It is below the lowest utilization at which a write can be refused.
 	spillWatermark = 0.7
-	// A spill frees at least 1/minSpillDivisor of the space that no running flush holds.
-	minSpillDivisor = 4
 	// A flush without progress for spillStallTimeout is not expected to free the buffers in time.
 	spillStallTimeout = time.Second
 )
 
-func (f *Flusher) needsBufferSpace() bool {
-	buffers := f.config.Buffers
-	return buffers.GetSpace().GetUtilization() >= spillWatermark && buffers.ActiveBytes() >= buffers.ActiveLimitBytes()/minSpillDivisor
+// isSpillDue applies only while flushes are blocked or catch up.
+func (f *Flusher) isSpillDue(isBlocked bool) bool {
+	space := f.config.Buffers.GetSpace()
+	total, active := space.GetUtilization(), float64(f.config.Buffers.ActiveBytes())/float64(space.LimitBytes)
+	return total >= spillWatermark || (total >= 2*generationShare && active >= minGenerationShare) || (isBlocked && active >= generationShare)
 }
 
 // runSpills keeps space in the buffers while flushes are blocked, until ctx ends.
@@ -41,10 +44,11 @@ func (f *Flusher) runSpills(ctx context.Context) {
 			catchUpTime = max(catchUpTime-elapsed, 0)
 		}
 		// After the loss of a majority, the buffers may have the only copy.
-		if !f.needsBufferSpace() || (!isBlocked && catchUpTime == 0) || f.config.GetState().HasLostMajority(f.config.JournalID) {
+		if !f.isSpillDue(isBlocked) || (!isBlocked && catchUpTime == 0) || f.config.GetState().HasLostMajority(f.config.JournalID) {
 			continue
 		}
-		if !f.spillBuffers(ctx, isBlocked) {
+		// The first spill of a range only freezes its buffers.
+		if !f.spillBuffers(ctx, isBlocked) && !f.spillBuffers(ctx, isBlocked) {
 			f.scheduler.Sleep(ctx, flushCheckInterval)
 		}
 	}
@@ -58,9 +62,6 @@ func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (has
 	if !includesFlushable && !hadSpilled && !slices.ContainsFunc(state.Ranges, isReplaying) {
 		return false
 	}
-	if !hadSpilled {
-		slog.Warn("the buffers are full and cannot be flushed; keeping their writes only in the journal", "buffered_bytes", f.config.Buffers.SizeBytes())
-	}
 	var pending *writebuffer.Pending[writebuffer.Evictions]
 	err := f.closeSegment(ctx, func(last uint64) {
 		pending = f.config.Buffers.EnqueueSpill(f.config.GetState(), last, includesFlushable)
@@ -69,8 +70,11 @@ func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (has
 		return false // The journal is closed.
 	}
 	f.reportEvictions(pending.Wait())
+	if !hadSpilled && f.config.Buffers.CountSpilledRanges(f.config.GetState()) > 0 {
+		slog.Warn("the buffers cannot be flushed; keeping the older unflushed writes only in the journal")
+	}
 	f.config.OnSpilled()
-	return !f.needsBufferSpace()
+	return !f.isSpillDue(includesFlushable)
 }
 
 // CommitReplay is Committer.CommitUpdates for a step of a replay. A range that replays only its spilled

@@ -31,7 +31,7 @@ type Set struct {
 
 	scheduler  task.Scheduler
 	limitBytes int64
-	// activeBytes accept mutations; frozenBytes are being flushed.
+	// activeBytes accept mutations; frozenBytes await a flush or a spill.
 	activeBytes atomic.Int64
 	frozenBytes atomic.Int64
 	isApplyDue  task.Signal
@@ -68,7 +68,7 @@ type Set struct {
 type Range struct {
 	cluster.RangeEpoch
 	isStopped atomic.Bool
-	// spilledSequence is the last record of the last spill. It changes only while mutex is held.
+	// spilledSequence is the last record whose mutations a spill has discarded. It changes only while mutex is held.
 	spilledSequence atomic.Uint64
 	// sizeBytes is frozenBytes plus the size of the buffers.
 	sizeBytes atomic.Int64
@@ -79,10 +79,12 @@ type Range struct {
 	// mutex guards the remaining fields, and the buffers.
 	mutex   sync.Mutex
 	streams map[series.StreamID]*memtable.Buffer
-	frozen  Deltas
+	// frozen has the mutations up to frozenSequence that the last flush or spill has moved out of the buffers.
+	frozen         Deltas
+	frozenSequence uint64
 	// frozenBytes is the range's part of the frozenBytes of its Set.
 	frozenBytes int64
-	// isFlushing is set while a Frozen has the range. spilledFrozenBytes is the memory that only that Frozen still retains.
+	// isFlushing is set while a Frozen shares frozen. After a spill, spilledFrozenBytes is the memory that only that Frozen retains.
 	isFlushing         bool
 	spilledFrozenBytes int64
 	isDiscarded        bool

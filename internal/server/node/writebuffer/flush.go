@@ -91,11 +91,17 @@ func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen, inclu
 		frozen.IsComplete = false
 		return
 	}
-	r.hasDeletion, r.isFlushing = false, true
+	b.moveToFrozen(r, frozen.sequence)
+	r.isFlushing = true
+	frozen.ranges = append(frozen.ranges, frozenRange{r, r.frozen})
+}
+
+// moveToFrozen requires applyMutex and the mutex of r.
+func (b *Set) moveToFrozen(r *Range, sequence uint64) {
+	r.hasDeletion, r.frozenSequence = false, sequence
 	if r.frozen == nil {
 		r.frozen = make(Deltas, len(r.streams))
 	}
-	frozen.ranges = append(frozen.ranges, frozenRange{r, r.frozen})
 	var movedBytes int64
 	for id, buffer := range r.streams {
 		if !buffer.IsEmpty() {
@@ -174,11 +180,11 @@ func (b *Set) endFlush(r *Range, dropsFrozen bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	b.frozenBytes.Add(-r.spilledFrozenBytes)
-	r.isFlushing, r.spilledFrozenBytes = false, 0
-	if dropsFrozen {
+	if dropsFrozen && r.isFlushing {
 		r.frozen = nil
 		b.releaseFrozenBytes(r)
 	}
+	r.isFlushing, r.spilledFrozenBytes = false, 0
 }
 
 // releaseFrozenBytes requires the mutex of r.

@@ -7,14 +7,15 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
-// A spill discards the buffers of a range, and writes nothing: the journal has their mutations. From then on, the node
-// treats the records from the range's flushed position up to the spill as one more pending slice, which only it knows.
-// A later spill extends that slice. See journal/decisions/spilled-buffers.md.
+// A spill discards the frozen mutations of a range, and writes nothing: the journal has them. From then on, the node treats the
+// records from the range's flushed position up to the last discarded one as one more pending slice, which only it knows.
+// It then freezes the buffers for the next spill, which extends that slice. So the newest mutations, which most queries
+// read, stay in memory. See journal/decisions/spilled-buffers.md.
 //
-// Invariant: the buffers of a range have exactly its mutations after the later one of its last spill and its last flush.
+// Invariant: a range has in memory every mutation that is neither in its root nor at or below its spilledSequence.
 
-// EnqueueSpill discards the mutations so far, which must be exactly those of the records up to sequence, the end of a segment.
-// Without includesFlushable, it keeps those of the ranges that a flush would not leave out.
+// EnqueueSpill begins a spill. The mutations so far must be exactly those of the records up to sequence, the end of a segment.
+// Without includesFlushable, it skips the ranges that a flush would not leave out.
 func (b *Set) EnqueueSpill(state *cluster.State, sequence uint64, includesFlushable bool) *Pending[Evictions] {
 	pending := &Pending[Evictions]{set: b, result: Evictions{}}
 	b.enqueueBoundary(func() {
@@ -42,20 +43,20 @@ func (b *Set) EnqueueSpill(state *cluster.State, sequence uint64, includesFlusha
 func (b *Set) spillRange(r *Range, sequence uint64, evicted Evictions) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	b.evictIdleStreams(r, evicted)
-	if r.isIdle() || r.undo != nil { // An undo decides by the buffers which descriptions it restores.
+	if r.undo != nil { // An undo decides by the buffers which descriptions it restores.
 		return
 	}
-	r.spilledSequence.Store(sequence)
-	if r.isFlushing {
-		r.spilledFrozenBytes += r.frozenBytes
-		b.frozenBytes.Add(r.frozenBytes)
+	if r.frozen != nil {
+		r.spilledSequence.Store(r.frozenSequence)
+		if r.isFlushing {
+			r.isFlushing, r.spilledFrozenBytes = false, r.frozenBytes
+			b.frozenBytes.Add(r.frozenBytes)
+		}
+		r.frozen = nil
+		b.releaseFrozenBytes(r)
 	}
-	b.releaseFrozenBytes(r)
-	r.frozen, r.hasDeletion = nil, false
-	b.activeBytes.Add(-r.sizeBytes.Swap(0))
-	for _, buffer := range r.streams {
-		buffer.Take()
+	if b.evictIdleStreams(r, evicted); !r.isIdle() {
+		b.moveToFrozen(r, sequence)
 	}
 }
 
