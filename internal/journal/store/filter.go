@@ -27,6 +27,8 @@ const (
 	// read for a small result would load segments that it then discards.
 	bytesPerWorker   = 8 << 10
 	maxFilterWorkers = 8
+	// A rewrite takes about as long as extractionsPerRewrite reads of all records of its segment.
+	extractionsPerRewrite = 8
 )
 
 var errReleased = errors.New("the range has released a part of the slice")
@@ -202,15 +204,20 @@ func (r *filteredRead) readSegment(ctx context.Context, stored *storedSegment) e
 }
 
 // readRecords extracts blocks from some records of a segment, in a small fraction of the time of its rewrite.
-// But each query would load evicted records again, so if those are many, all queries share the rewrite.
+// But each query repeats that work, so all queries share the rewrite if many records are evicted, or once they have spent its cost.
 func (r *filteredRead) readRecords(ctx context.Context, stored *storedSegment, logged []loggedRecord, mayRewrite bool) error {
-	var evictedBytes int64
+	var selectedBytes, evictedBytes int64
 	for _, record := range logged {
+		selectedBytes += record.entry.SizeBytes
 		if record.cached == nil {
 			evictedBytes += record.entry.SizeBytes
 		}
 	}
-	if mayRewrite && evictedBytes >= largeInputBytes {
+	r.store.mutex.Lock()
+	stored.extractedBytes += selectedBytes
+	isRewriteCheaper := stored.extractedBytes > extractionsPerRewrite*stored.size
+	r.store.mutex.Unlock()
+	if mayRewrite && (evictedBytes >= largeInputBytes || isRewriteCheaper) {
 		if err := r.store.rewrite(ctx, stored); err != nil {
 			return err
 		}

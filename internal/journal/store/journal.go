@@ -48,6 +48,8 @@ type storedSegment struct {
 
 	records     []loggedRecord // Ordered by sequence number.
 	firstSeenAt time.Time
+	// extractedBytes is the total size of the records that filtered reads have decoded.
+	extractedBytes int64
 	// isOversized is set if a rewrite found that the file would be too large. The records then stay.
 	isOversized bool
 	// refusedFileBytes is the size of that file if only space was lacking. isOversized then ends once it fits.
