@@ -75,6 +75,8 @@ type Limits struct {
 	WriterCount, RequestCount int
 	// The marks of requests above PresentNumber are evicted last, because that would make the present requests Unknown.
 	PresentNumber uint64
+	// The marks of Writers before MinPosition are evicted, however few they are.
+	MinPosition cluster.Position
 }
 
 // NoLimits makes Merge evict nothing.
@@ -93,8 +95,15 @@ func (t Table) Merge(other Table, limits Limits) Table {
 		}
 	}
 	merged := Table{Evicted: t.Evicted.Unite(other.Evicted)}
+	writers := slices.DeleteFunc(combined[:writerCount], func(mark Mark) bool {
+		isExpired := mark.Position.Before(limits.MinPosition)
+		if isExpired {
+			merged.Evicted.addMarks(mark)
+		}
+		return isExpired
+	})
 	merged.Marks = slices.Concat(
-		merged.evictEarliest(combined[:writerCount], limits.WriterCount, math.MaxUint64),
+		merged.evictEarliest(writers, limits.WriterCount, math.MaxUint64),
 		merged.evictEarliest(combined[writerCount:], limits.RequestCount, limits.PresentNumber))
 	return merged
 }

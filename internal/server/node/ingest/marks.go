@@ -27,6 +27,8 @@ const (
 	maxRecordedRequestCount = 64
 	// maxMarkedLayoutBytes bounds the layouts that a markTracker retains.
 	maxMarkedLayoutBytes = 32 << 20
+	// A flush drops the mark of a Writer that has not written to the range for markLifetime. Only a resend that is as old then fails.
+	markLifetime = time.Hour
 	// stateUpdateDelay is the wait for the state that a replica has already seen.
 	stateUpdateDelay = 5 * time.Millisecond
 )
@@ -50,7 +52,10 @@ type rangeMarks struct {
 	unreadRoot dedup.Bounds
 	frozen     *frozenMarks
 	unflushed  map[uint64]uint64 // The highest number of each Writer since the last flush began.
-	cache      dedup.Cache       // The requests that this owner has committed.
+	// agingFreeze is the position of a freeze at agingSince, before which the marks expire next.
+	agingFreeze cluster.Position
+	agingSince  time.Time
+	cache       dedup.Cache // The requests that this owner has committed.
 }
 
 // frozenMarks has the Writers' marks of a flush that are not yet in the table of their range.
@@ -144,7 +149,7 @@ func (t *markTracker) distributeNumbers() {
 }
 
 // freezeMarks reports whether a range has new marks. Commits wait for it, so it leaves the merge to the next reader of each range.
-func (t *markTracker) freezeMarks(last uint64, limits dedup.Limits) (hasNewMarks bool) {
+func (t *markTracker) freezeMarks(now time.Time, last uint64, limits dedup.Limits) (hasNewMarks bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.distributeNumbers()
@@ -152,6 +157,9 @@ func (t *markTracker) freezeMarks(last uint64, limits dedup.Limits) (hasNewMarks
 		m := &owned.marks
 		m.mergeFrozen()
 		m.frozen, m.unflushed = &frozenMarks{m.unflushed, cluster.Position{Epoch: owned.Epoch, Sequence: last}, limits}, nil
+		if m.agingSince.IsZero() || now.Sub(m.agingSince) >= markLifetime {
+			m.frozen.limits.MinPosition, m.agingFreeze, m.agingSince = m.agingFreeze, m.frozen.position, now
+		}
 	}
 	t.frozenRanges, t.unflushedRanges = t.unflushedRanges, nil
 	return len(t.frozenRanges) > 0
@@ -211,7 +219,7 @@ func (s *Sequencer) MergeFrozenMarks() { s.marks.mergeFrozenRanges() }
 func (s *Server) FreezeMarks(last uint64) {
 	s.frozenSequence.Store(last)
 	sequencer := s.dependencies.Sequencer
-	if sequencer.marks.freezeMarks(last, sequencer.getMemoryLimits()) {
+	if sequencer.marks.freezeMarks(s.dependencies.Scheduler.Now(), last, sequencer.getMemoryLimits()) {
 		s.dependencies.Scheduler.Go(func() { s.announceSequence(last) })
 	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,7 @@ func freezeProducers(tracker *markTracker, owned *ownedRange, firstProducer, pro
 	for offset := range producerCount {
 		owned.marks.unflushed[firstProducer+offset] = last
 	}
-	return tracker.freezeMarks(last, dedup.NoLimits)
+	return tracker.freezeMarks(time.Unix(0, 0).Add(time.Duration(last)*markLifetime/4), last, dedup.NoLimits)
 }
 
 func TestFreezeLeavesTheMergeOfManyMarksToTheirReader(t *testing.T) {
@@ -49,6 +50,24 @@ func TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze(t *testing.T) {
 		require.Equal(t, dedup.Stored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: number}))
 		require.Equal(t, dedup.NotStored, tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: number + 1}))
 	}
+}
+
+func TestMarksExpire(t *testing.T) {
+	t.Parallel()
+	tracker, owned := newMarkTracker(nil), new(ownedRange)
+	findOutcome := func(producer, number, sentAfter uint64) dedup.Outcome {
+		return tracker.findWriterOutcome(owned, dedup.Mark{Producer: producer, Number: number, Position: cluster.Position{Sequence: sentAfter}})
+	}
+	// Each producer writes once, before one of four flushes in each markLifetime.
+	for last := uint64(1); last <= 41; last++ {
+		freezeProducers(tracker, owned, last, 1, last)
+		for producer := max(last, 5) - 4; producer <= last; producer++ {
+			require.Equal(t, dedup.Stored, findOutcome(producer, producer, producer-1))
+		}
+		require.LessOrEqual(t, len(owned.marks.table.Marks), 8)
+	}
+	require.Equal(t, dedup.Unknown, findOutcome(1, 1, 0), "an expired mark must not permit a duplicate")
+	require.Equal(t, dedup.NotStored, findOutcome(1, 2, 41))
 }
 
 func TestBusyRangeEvictsOnlyItsOwnEarliestRequests(t *testing.T) {
