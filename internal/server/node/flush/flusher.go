@@ -2,6 +2,7 @@ package flush
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +22,12 @@ const (
 	flushRetryDelay    = 500 * time.Millisecond
 	// minFlushGap limits the flushes that cannot lower what triggered them.
 	minFlushGap = time.Second
-	// minMemberFlushGap limits the flushes for a minority of the journal group, whose disk may hold almost nothing.
-	minMemberFlushGap = 10 * time.Second
+	// minUselessFlushGap limits the flushes for journal space that free almost none: those for a minority of the group, whose disk may
+	// hold almost nothing, those that a replay must precede, and those of a journal below minUsefulShare of the group's mean.
+	minUselessFlushGap = 10 * time.Second
+	minUsefulShare     = 1.0 / 8
+	// catchUpUrgentUtilization replaces the journal's urgent watermark while spilled mutations are replayed, so that live writes come first.
+	catchUpUrgentUtilization = 0.95
 	// postponedRetryDelay bounds the time until an unreadable range is flushed again.
 	postponedRetryDelay = 30 * time.Second
 
@@ -145,7 +150,10 @@ func (f *Flusher) isBufferLarge() bool {
 func (f *Flusher) Run(ctx context.Context) {
 	checkSpace := func() {
 		admission.RecordBufferSpace(ctx, f.config.Buffers.GetSpace())
-		admission.RecordUtilization(ctx, f.getJournalPressure().Utilization)
+		utilization := f.getJournalPressure().Utilization
+		if utilization >= catchUpUrgentUtilization || f.config.Buffers.CountSpilledRanges(f.config.GetState()) == 0 {
+			admission.RecordUtilization(ctx, utilization)
+		}
 		f.mayBeDue.Notify()
 		f.spillMayBeDue.Notify()
 	}
@@ -175,7 +183,7 @@ func (f *Flusher) isFlushDue() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.scheduler.Now()
-	if f.scheduler.Since(f.frozenAt).Abs() >= minMemberFlushGap && f.config.GetState().HasLostMajority(f.config.JournalID) {
+	if f.scheduler.Since(f.frozenAt).Abs() >= minUselessFlushGap && f.config.GetState().HasLostMajority(f.config.JournalID) {
 		return true // The buffers may have the only copy, and the rebuild ends only after a flush.
 	}
 	if f.GetUnflushedBytes() == 0 || now.Before(f.notBefore) {
@@ -190,7 +198,7 @@ func (f *Flusher) isFlushDue() bool {
 
 // isMemberFlushDue keeps a replica with a small disk in its group. It requires the mutex.
 func (f *Flusher) isMemberFlushDue() bool {
-	return f.config.HasFillingMember != nil && f.scheduler.Since(f.frozenAt).Abs() >= minMemberFlushGap && f.config.HasFillingMember()
+	return f.config.HasFillingMember != nil && f.scheduler.Since(f.frozenAt).Abs() >= minUselessFlushGap && f.config.HasFillingMember()
 }
 
 // getMaxQueueWait returns the time for which a due flush may wait for those of its host.
@@ -205,8 +213,21 @@ func (f *Flusher) getJournalPressure() admission.Pressure {
 	return protocol.GetPressure(f.config.Journal.GetUsage(), f.GetUnflushedBytes())
 }
 
+// isJournalLarge requires the mutex.
 func (f *Flusher) isJournalLarge() bool {
-	return f.getJournalPressure().IsFlushDue(max(float64(f.config.QuotaPercent)/100, admission.FlushWatermark), f.jitter)
+	pressure := f.getJournalPressure()
+	if !pressure.IsFlushDue(max(float64(f.config.QuotaPercent)/100, admission.FlushWatermark), f.jitter) {
+		return false
+	}
+	// Otherwise the nodes that have caught up would flush without a pause, and slow the replays that hold the space.
+	return f.scheduler.Since(f.frozenAt).Abs() >= minUselessFlushGap || (pressure.RelativeUse >= minUsefulShare && !f.isReplaying())
+}
+
+// isReplaying reports whether a range has inherited slices or spilled mutations.
+func (f *Flusher) isReplaying() bool {
+	return slices.ContainsFunc(f.config.GetState().Ranges, func(r *cluster.Range) bool {
+		return r.Owner == f.config.JournalID && len(f.config.Buffers.AddSpilledSlice(r).Pending) > 0
+	})
 }
 
 // Flush returns when every earlier acknowledged write is in tree storage, except in ranges with inherited slices, those in

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -56,12 +55,10 @@ func (f *Flusher) runSpills(ctx context.Context) {
 
 // spillBuffers reports whether it has freed enough space.
 func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (hasSpace bool) {
-	state := f.config.GetState()
-	hadSpilled := f.config.Buffers.CountSpilledRanges(state) > 0
-	isReplaying := func(r *cluster.Range) bool { return r.Owner == f.config.JournalID && len(r.Pending) > 0 }
-	if !includesFlushable && !hadSpilled && !slices.ContainsFunc(state.Ranges, isReplaying) {
+	if !includesFlushable && !f.isReplaying() {
 		return false
 	}
+	hadSpilled := f.config.Buffers.CountSpilledRanges(f.config.GetState()) > 0
 	var pending *writebuffer.Pending[writebuffer.Evictions]
 	err := f.closeSegment(ctx, func(last uint64) {
 		pending = f.config.Buffers.EnqueueSpill(f.config.GetState(), last, includesFlushable)
