@@ -82,7 +82,9 @@ type Controller struct {
 type classQueue struct {
 	// freeSlotCount is the number of further slots that the class may hold. A slot stays unusable during its pause.
 	freeSlotCount int
-	waiting       list.List // Of *lease.
+	waiting       list.List // Of *lease, in the order of their rounds.
+	// round is that of the last grant. Each job gets one slot in a round, however many of its workers wait.
+	round int64
 	// virtualTime is the time that the class has used, divided by its weight.
 	virtualTime time.Duration
 	duePause    time.Duration
@@ -91,6 +93,7 @@ type classQueue struct {
 // lease is one use of a slot.
 type lease struct {
 	class      Class
+	round      int64
 	granted    chan struct{}
 	grantedAt  time.Time
 	isReleased atomic.Bool
@@ -131,13 +134,18 @@ func findController(ctx context.Context) *Controller {
 	return c
 }
 
+// jobRounds has the next round of a job in each class. The Controller's mutex guards it.
+type jobRounds [classCount]int64
+
 // acquireSlot returns nil if ctx ends first.
-func (c *Controller) acquireSlot(ctx context.Context, class Class) *lease {
+func (c *Controller) acquireSlot(ctx context.Context, class Class, rounds *jobRounds) *lease {
 	requested := &lease{class: class, granted: make(chan struct{})}
 	queue := &c.classes[class]
 	c.mutex.Lock()
 	queue.virtualTime = max(queue.virtualTime, c.virtualTime) // An idle class accumulates no credit.
-	element := queue.waiting.PushBack(requested)
+	requested.round = max(rounds[class], queue.round+1)
+	rounds[class] = requested.round + 1
+	element := queue.insertLease(requested)
 	c.grantSlots()
 	c.mutex.Unlock()
 	if task.TryReceive(requested.granted) {
@@ -175,12 +183,21 @@ func (c *Controller) grantSlots() {
 	}
 }
 
+func (q *classQueue) insertLease(requested *lease) *list.Element {
+	for element := q.waiting.Back(); element != nil; element = element.Prev() {
+		if element.Value.(*lease).round <= requested.round {
+			return q.waiting.InsertAfter(requested, element)
+		}
+	}
+	return q.waiting.PushFront(requested)
+}
+
 func (q *classQueue) isReady() bool { return q.waiting.Len() > 0 && q.freeSlotCount > 0 }
 
 func (q *classQueue) grantSlot(now time.Time) {
 	q.freeSlotCount--
 	next := q.waiting.Remove(q.waiting.Front()).(*lease)
-	next.grantedAt = now
+	next.grantedAt, q.round = now, max(q.round, next.round)
 	close(next.granted)
 }
 

@@ -114,10 +114,10 @@ func TestFlushesDoNotPauseWhileTheBuffersAreNearlyFull(t *testing.T) {
 
 func TestCanceledTaskLeavesTheQueue(t *testing.T) {
 	controller := NewController(task.System, 2)
-	held := controller.acquireSlot(t.Context(), Query)
+	held := controller.acquireSlot(t.Context(), Query, new(jobRounds))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.Nil(t, controller.acquireSlot(ctx, Query))
+	require.Nil(t, controller.acquireSlot(ctx, Query, new(jobRounds)))
 	controller.releaseSlot(held, 0)
-	require.NotNil(t, controller.acquireSlot(ctx, Query), "a free slot needs no wait")
+	require.NotNil(t, controller.acquireSlot(ctx, Query, new(jobRounds)), "a free slot needs no wait")
 }

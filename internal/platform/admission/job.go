@@ -63,6 +63,7 @@ type job struct {
 	taskCount  int
 	body       Task
 	finished   chan struct{}
+	rounds     jobRounds
 
 	mutex        sync.Mutex
 	startedCount int

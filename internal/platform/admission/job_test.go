@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -101,5 +103,26 @@ func TestGoroutinesOfATaskShareOneSlot(t *testing.T) {
 		if shared.freeSlotCount != 8 {
 			t.Errorf("%d of 8 slots are free after the task", shared.freeSlotCount)
 		}
+	})
+}
+
+// A request for very many streams is 64 concurrent calls, whose workers all start in the class Query.
+func TestShortQueryOvertakesTheCallsOfAWideRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := WithController(t.Context(), NewController(task.System, 2))
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for range 64 {
+			calls.Go(func() {
+				_ = Run(ctx, initialWorkers, func(context.Context, int) error {
+					time.Sleep(quantum / 2) // Stands for computation.
+					return nil
+				})
+			})
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		require.NoError(t, Run(ctx, 1, func(context.Context, int) error { return nil }))
+		require.LessOrEqual(t, time.Since(startedAt), (64+1)*quantum/2, "one round, and the turn that was running")
 	})
 }

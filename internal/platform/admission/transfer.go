@@ -22,8 +22,9 @@ func Charge(ctx context.Context, class Class, cost time.Duration) error {
 	if c == nil || c.admitIfUncongested(cost) {
 		return ctx.Err()
 	}
+	var rounds jobRounds
 	for ; cost > 0 && ctx.Err() == nil; cost -= quantum {
-		if held := c.acquireSlot(ctx, class); held != nil {
+		if held := c.acquireSlot(ctx, class, &rounds); held != nil {
 			c.releaseSlot(held, min(cost, quantum))
 		}
 	}

@@ -118,7 +118,7 @@ func (w *worker) acquireSlot(ctx context.Context) {
 		w.isDemoted.Store(true)
 	}
 	controller := w.job.controller
-	if acquired := controller.acquireSlot(ctx, w.getClass()); acquired != nil {
+	if acquired := controller.acquireSlot(ctx, w.getClass(), &w.job.rounds); acquired != nil {
 		w.lease = acquired
 		w.expiry = controller.scheduler.AfterFunc(quantum, func() { controller.releaseSlot(acquired, 0) })
 	}
