@@ -39,7 +39,7 @@ type openRun struct {
 
 // AssignRun returns the oldest open run whose last time precedes frameTime, or else a new run with the creation time now.
 // isAssigned is false if that run would exceed MaxRunsPerSecond.
-func (a *RunAssigner) AssignRun(frameTime int64, now time.Time) (id series.RunID, isAssigned bool) {
+func (a *RunAssigner) AssignRuns(frameTime int64, now time.Time) (id series.RunID, isAssigned bool) {
 	a.frameCount++
 	for index := range a.openRuns {
 		if run := &a.openRuns[index]; run.lastTime < frameTime {

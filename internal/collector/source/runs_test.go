@@ -17,7 +17,7 @@ func TestRunAssigner(t *testing.T) {
 		var assigner RunAssigner
 		var runs []series.RunID
 		for _, frameTime := range times {
-			run, isAssigned := assigner.AssignRun(frameTime, now)
+			run, isAssigned := assigner.AssignRuns(frameTime, now)
 			require.True(t, isAssigned)
 			if !slices.Contains(runs, run) {
 				runs = append(runs, run)
@@ -45,7 +45,7 @@ func TestRunAssigner(t *testing.T) {
 		lastTimes := map[series.RunID]int64{}
 		for step := range int64(100_000) {
 			frameTime := (step + random.Int64N(40)) * 1e7
-			run, isAssigned := assigner.AssignRun(frameTime, now.Add(-time.Duration(step)))
+			run, isAssigned := assigner.AssignRuns(frameTime, now.Add(-time.Duration(step)))
 			lastTime, exists := lastTimes[run]
 			require.True(t, isAssigned && (!exists || lastTime < frameTime), "step=%d", step)
 			lastTimes[run] = frameTime
@@ -55,12 +55,12 @@ func TestRunAssigner(t *testing.T) {
 		var assigner RunAssigner
 		runs := map[series.RunID]bool{}
 		for step := range int64(10_000) {
-			if run, isAssigned := assigner.AssignRun(step%10*1e8, now); isAssigned {
+			if run, isAssigned := assigner.AssignRuns(step%10*1e8, now); isAssigned {
 				runs[run] = true
 			}
 		}
 		require.Len(t, runs, MaxRunsPerSecond)
-		_, isAssigned := assigner.AssignRun(1e9, now)
+		_, isAssigned := assigner.AssignRuns(1e9, now)
 		require.True(t, isAssigned)
 	})
 }

@@ -104,10 +104,10 @@ func (d *legacyDecoder) decodeFile(content []byte, now time.Time) ([][]source.Ba
 		}
 		assigner := d.assigners[batch.Schema]
 		for frameTime, frame := range batch.AllFrames() {
-			run, isAssigned := assigner.AssignRun(frameTime, now)
+			run, isAssigned := assigner.AssignRuns(frameTime, now)
 			if !isAssigned { // Each repeated load of a file opens a run. Those releases limited the repetitions of a time themselves.
 				*assigner = source.RunAssigner{}
-				run, _ = assigner.AssignRun(frameTime, now)
+				run, _ = assigner.AssignRuns(frameTime, now)
 			}
 			assigned.AddFrame(batch.Schema, run, frameTime, frame)
 		}

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/batch"
@@ -12,6 +13,9 @@ import (
 
 // maxBatchPoints is the length at which an Applier ends a batch of points. It bounds the decoded values in memory.
 const maxBatchPoints = 1 << 17
+
+// maxColumnsInTurn bounds the quadratic cost of canApplyInTurn.
+const maxColumnsInTurn = 8
 
 // Transposer regroups mutations, each of which touches many streams, by stream.
 // A stream's buffer then receives one long batch, where frames would cost a cache
@@ -53,16 +57,20 @@ func (s *Sources) add(added column) {
 // Steps is the mutations of one layout.
 type Steps struct {
 	columnCount  int
-	definedCount int // The columns that belong to a stream of the Transposer.
+	id           uint64 // It lets a tile recognize the layout without retaining it.
+	definedCount int    // The columns that belong to a stream of the Transposer.
 	steps        []step
-	// frames holds the steps that are unpacked frames, the usual shape of live data.
-	frames batch.Matrix
-	// hasSeveralRuns reports that the steps differ in their run.
-	hasSeveralRuns bool
+	frameCount   int
+	// isMixed reports that a step has no points, or that the steps differ in their run.
+	isMixed bool
 }
 
 // NewSteps returns a layout of columnCount columns, for Transposer.DefineColumn.
-func NewSteps(columnCount int) *Steps { return &Steps{columnCount: columnCount} }
+func NewSteps(columnCount int) *Steps {
+	return &Steps{id: lastStepsID.Add(1), columnCount: columnCount}
+}
+
+var lastStepsID atomic.Uint64
 
 // column locates a stream in a layout. If the layout repeats the stream, the
 // first column supplies its metadata, and the last overwrites the others' points.
@@ -128,11 +136,9 @@ func (t *Transposer[Key]) Add(layout *Steps, mutation *pb.Mutation) error {
 	next := step{order: t.stepCount, other: mutation}
 	if t.stepCount++; mutation.Kind.HasPoints() {
 		next.other, next.block, next.run = nil, t.validator.block.Clone(&t.arena), mutation.GetRunID()
-		layout.hasSeveralRuns = layout.hasSeveralRuns || len(layout.steps) > 0 && next.run != layout.steps[0].run
-		if layout.columnCount > 1 {
-			layout.frames.Add(&next.block)
-		}
+		layout.frameCount += len(next.block.Times)
 	}
+	layout.isMixed = layout.isMixed || next.other != nil || (len(layout.steps) > 0 && next.run != layout.steps[0].run)
 	layout.steps = append(layout.steps, next)
 	return nil
 }
@@ -145,23 +151,52 @@ type Applier struct {
 	run            series.RunID
 	times          []int64
 	values         []float64
+	// tiles has one tile for the first layout of a stream, and one for its others.
+	tiles [2]tile
 }
 
 // Apply applies the mutations of a stream to buffer, in journal order.
 func (a *Applier) Apply(sources Sources, buffer *memtable.Buffer) {
-	switch first := sources.first; {
-	case sources.others != nil:
-		a.applyInterleaved(slices.Concat([]column{first}, sources.others), buffer)
-	case len(first.layout.steps) == 0:
-	case first.layout.frames.BlockCount() == len(first.layout.steps) && first.layout.frames.FrameCount() <= maxBatchPoints && !first.layout.hasSeveralRuns:
-		a.run = first.layout.steps[0].run
-		a.times, a.values = first.layout.frames.AppendColumn(a.times, a.values, int(first.lastIndex))
-	default:
-		for index := range first.layout.steps {
-			a.applyStep(first, &first.layout.steps[index], buffer)
+	columns := append(append(make([]column, 0, len(a.tiles)), sources.first), sources.others...)
+	columns = slices.DeleteFunc(columns, func(source column) bool { return len(source.layout.steps) == 0 })
+	if !canApplyInTurn(columns) {
+		a.applyInterleaved(columns, buffer)
+		columns = nil
+	}
+	for index, source := range columns {
+		if !source.layout.isUniform() {
+			for stepIndex := range source.layout.steps {
+				a.applyStep(source, &source.layout.steps[stepIndex], buffer)
+			}
+			continue
 		}
+		a.selectRun(source.layout.steps[0].run, buffer)
+		times, values := a.tiles[min(index, 1)].getColumn(source.layout, int(source.lastIndex))
+		a.times, a.values = append(a.times, times...), append(a.values, values...)
+		a.endBatchIfFull(buffer)
 	}
 	a.endBatch(buffer)
+}
+
+// isUniform reports whether s is one batch of points of one run.
+func (s *Steps) isUniform() bool { return !s.isMixed && s.frameCount <= maxBatchPoints }
+
+// canApplyInTurn reports whether the steps of each column may all precede those of the next.
+// That is so if they do in the journal, or if they belong to different runs, as those of a pair of collectors do.
+func canApplyInTurn(columns []column) bool {
+	if len(columns) > maxColumnsInTurn {
+		return false
+	}
+	for index, later := range columns {
+		for _, earlier := range columns[:index] {
+			first, last := &later.layout.steps[0], &earlier.layout.steps[len(earlier.layout.steps)-1]
+			areOtherRuns := !earlier.layout.isMixed && !later.layout.isMixed && first.run != last.run && !first.run.IsZero() && !last.run.IsZero()
+			if first.order < last.order && !areOtherRuns {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (a *Applier) applyInterleaved(columns []column, buffer *memtable.Buffer) {
@@ -183,14 +218,9 @@ func (a *Applier) applyInterleaved(columns []column, buffer *memtable.Buffer) {
 
 func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) {
 	if next.other == nil {
-		if next.run != a.run {
-			a.endBatch(buffer)
-			a.run = next.run
-		}
+		a.selectRun(next.run, buffer)
 		a.times, a.values = next.block.AppendColumn(a.times, a.values, int(source.lastIndex))
-		if len(a.times) >= maxBatchPoints {
-			a.endBatch(buffer)
-		}
+		a.endBatchIfFull(buffer)
 		return
 	}
 	a.endBatch(buffer)
@@ -206,6 +236,19 @@ func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) 
 	default:
 		// A copy, so that the buffer does not retain the frame that the message aliases.
 		buffer.Describe(next.other.Streams[source.firstIndex].Copy().ToSeries())
+	}
+}
+
+func (a *Applier) selectRun(run series.RunID, buffer *memtable.Buffer) {
+	if run != a.run {
+		a.endBatch(buffer)
+		a.run = run
+	}
+}
+
+func (a *Applier) endBatchIfFull(buffer *memtable.Buffer) {
+	if len(a.times) >= maxBatchPoints {
+		a.endBatch(buffer)
 	}
 }
 

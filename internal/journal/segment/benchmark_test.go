@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/phasordb/phasordb/internal/dev/synth"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -75,4 +76,42 @@ func benchmarkBuild(b *testing.B, records []*pb.Record, pointCount int) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*pointCount), "ns/point")
+}
+
+// BenchmarkBuildFromCollectors rewrites 3 s of C37.118 frames that arrived in blocks of 6 frames.
+func BenchmarkBuildFromCollectors(b *testing.B) {
+	const streamCount, frameCount, framesPerBlock = 8800, 360, 6
+	clock := synth.Clock{Model: synth.TimestampsC37118, RateHz: 120}
+	for _, shape := range []struct{ columnCount, runCount int }{{880, 0}, {22, 1}, {22, 2}, {1, 2}} {
+		b.Run(fmt.Sprintf("columns=%d/runs=%d", shape.columnCount, shape.runCount), func(b *testing.B) {
+			fleet, indexes := synth.Fleet{RateHz: 120, Values: synth.ValuesFloat32}, make([]int32, shape.columnCount)
+			for index := range indexes {
+				indexes[index] = int32(index)
+			}
+			var layouts []*record.Layout
+			var generators []*synth.Generator
+			for first := 0; first < streamCount; first += shape.columnCount {
+				for range max(shape.runCount, 1) {
+					layouts = append(layouts, journaltest.MakeLayout(first, shape.columnCount))
+					generators = append(generators, fleet.NewGenerator(fleet.NewChannels(first, shape.columnCount)...))
+				}
+			}
+			frames := batch.Frames{Times: make([]int64, framesPerBlock), Values: make([]float64, framesPerBlock*shape.columnCount), ColumnCount: shape.columnCount}
+			var builder record.Builder
+			var records []*pb.Record
+			for first := int64(0); first < frameCount; first += framesPerBlock {
+				clock.Fill(first, frames.Times)
+				for index, layout := range layouts {
+					generators[index].Fill(first, frames.Values)
+					mutation := &pb.Mutation{Points: batch.Encode(frames, indexes)}
+					if shape.runCount > 0 {
+						mutation.Kind, mutation.Run = pb.Mutation_KIND_RUN_POINTS, (&series.RunID{1, byte(index % shape.runCount)})[:]
+					}
+					builder.Add(layout, mutation)
+				}
+				records = append(records, builder.Cut(0, false).Encode())
+			}
+			benchmarkBuild(b, records, streamCount*frameCount)
+		})
+	}
 }

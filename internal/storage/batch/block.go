@@ -12,15 +12,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/series"
 )
 
 // MaxPoints is the limit on frames times columns in one block.
 const MaxPoints = 1 << 18
-
-// maxPrefetchBytes keeps the blocks that are read together within the L2 cache.
-const maxPrefetchBytes = 8 << 10
 
 // The formats of values. The last two require that all values convert to
 // float32 and back bit for bit.
@@ -200,19 +196,27 @@ func getValue(values []byte, index int, isFloat32 bool) float64 {
 
 // AppendColumn appends the points of one column.
 func (b *Block) AppendColumn(times []int64, values []float64, column int) ([]int64, []float64) {
-	if column == 0 {
-		wire.Prefetch(b.values[:min(len(b.values), maxPrefetchBytes)]) // The other columns usually follow.
-	}
+	start := len(values)
+	values = slices.Grow(values, len(b.Times))[:start+len(b.Times)]
+	b.DecodeColumns(values[start:], 0, column, column+1)
+	return append(times, b.Times...), values
+}
+
+// DecodeColumns decodes the columns [start, end). It stores a value at values[(column-start)*stride+frame].
+func (b *Block) DecodeColumns(values []float64, stride, start, end int) {
 	if b.format == formatPacked {
-		start := len(values)
-		values = slices.Grow(values, len(b.Times))[:start+len(b.Times)]
-		b.unpackColumn(values[start:], column)
-		return append(times, b.Times...), values
+		for column := start; column < end; column++ {
+			b.unpackColumn(values[(column-start)*stride:][:len(b.Times)], column)
+		}
+		return
 	}
-	for frame, time := range b.Times {
-		times, values = append(times, time), append(values, getValue(b.values, frame*b.columnCount+column, b.format == formatFloat32))
+	for frame := range b.Times {
+		first, position := frame*b.columnCount, frame
+		for index := first + start; index < first+end; index++ {
+			values[position] = getValue(b.values, index, b.format == formatFloat32)
+			position += stride
+		}
 	}
-	return times, values
 }
 
 // Frames decodes the given columns, or all if none is given. The result aliases b.Times.

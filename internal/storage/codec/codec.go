@@ -37,7 +37,8 @@ type workspace struct {
 	// exceptions holds the indexes of the values that the mapping cannot represent.
 	exceptions []uint16
 	// block is the encoder's output or the decoder's padded input.
-	block []byte
+	block      []byte
+	timeColumn timeColumn
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}

@@ -1,6 +1,9 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // Sampled times have few distinct deltas, in a pattern that repeats every second
 // or faster and that gaps interrupt. They are coded as LZ77 tokens over the
@@ -26,8 +29,25 @@ const (
 	minCopyLength       = 3
 )
 
-// appendTimes appends the time column and returns its header flags.
+// timeColumn is a column and its encoding.
+type timeColumn struct {
+	times   []int64
+	encoded []byte
+	flags   byte
+}
+
+// appendTimes appends the time column and returns its header flags. The streams of a device
+// are encoded one after another and have the same times, so it reuses the previous result.
 func (w *workspace) appendTimes(block []byte, times []int64) ([]byte, byte) {
+	previous := &w.timeColumn
+	if !slices.Equal(previous.times, times) {
+		previous.encoded, previous.flags = w.encodeTimes(previous.encoded[:0], times)
+		previous.times = append(previous.times[:0], times...)
+	}
+	return append(block, previous.encoded...), previous.flags
+}
+
+func (w *workspace) encodeTimes(block []byte, times []int64) ([]byte, byte) {
 	start := len(block)
 	block, isComplete := appendTimeTokens(block, times)
 	if !isComplete {

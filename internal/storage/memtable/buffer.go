@@ -5,7 +5,6 @@
 package memtable
 
 import (
-	"math"
 	"slices"
 	"unsafe"
 
@@ -19,6 +18,8 @@ import (
 const (
 	chunkBytes   = int(unsafe.Sizeof(Chunk{}))
 	minTailBytes = 128
+	// usualPointBytes is the mean size of a float32 point with a timestamp of C37.118, whose rounding needs escapes.
+	usualPointBytes = minPointBytes + 1
 	// fullTailBytes is an allocation size class that holds ChunkPoints float32 points.
 	fullTailBytes = ChunkPoints*minPointBytes + ChunkPoints/4
 )
@@ -86,55 +87,33 @@ func (b *Buffer) scaleJitter(limit int) int { return int(b.jitter) * limit >> 16
 
 // AppendPoint writes one point, in any time order.
 func (b *Buffer) AppendPoint(time int64, value float64) {
+	b.appendNext([]int64{time}, []float64{value})
+}
+
+// appendNext appends at least the first point to the tail, and returns their number.
+func (b *Buffer) appendNext(times []int64, values []float64) int {
 	if b.hasRunTails {
 		b.sealTail()
 	}
-	b.prepareTail()
-	difference, start := time-b.lastTime, len(b.tail)
-	output := (*[maxTailPointBytes]byte)(b.tail[start:cap(b.tail)])
-	sizeBytes := encodeTailPoint(output, difference-b.lastDifference, math.Float64bits(value))
-	b.tail = b.tail[:start+sizeBytes]
-	b.lastTime, b.lastDifference = time, difference
-	b.tailCount++
-}
-
-// appendShortGroups is Append without calls. It stops at the first group of points that
-// needs one, and returns its index.
-func (b *Buffer) appendShortGroups(times []int64, values []float64) int {
-	output := b.tail[len(b.tail):cap(b.tail)]
-	count := min(len(times), int(b.tailLimit-b.tailCount), (len(output)-groupPaddingBytes)/minPointBytes)
-	lastTime, lastDifference, index := b.lastTime, b.lastDifference, 0
-	for ; index <= count-groupPoints; index += groupPoints {
-		t, v := (*[groupPoints]int64)(times[index:]), (*[groupPoints]float64)(values[index:])
-		difference0, difference1, difference2, difference3 := t[0]-lastTime, t[1]-t[0], t[2]-t[1], t[3]-t[2]
-		code0, code1 := uint64(difference0-lastDifference+changeBias), uint64(difference1-difference0+changeBias)
-		code2, code3 := uint64(difference2-difference1+changeBias), uint64(difference3-difference2+changeBias)
-		if code0 >= escapeInt32 || code1 >= escapeInt32 || code2 >= escapeInt32 || code3 >= escapeInt32 {
-			break
-		}
-		bits0, bits1, bits2, bits3 := math.Float64bits(v[0]), math.Float64bits(v[1]), math.Float64bits(v[2]), math.Float64bits(v[3])
-		if (bits0|bits1|bits2|bits3)&lowValueMask != 0 {
-			break
-		}
-		group := (*shortGroup)(output[index*minPointBytes:])
-		group.putPoint(0, code0, bits0)
-		group.putPoint(1, code1, bits1)
-		group.putPoint(2, code2, bits2)
-		group.putPoint(3, code3, bits3)
-		lastTime, lastDifference = t[3], difference3
+	b.prepareTail(len(times))
+	times = times[:min(len(times), int(b.tailLimit-b.tailCount))]
+	sizeBytes, count := encodeTail(b.tail[len(b.tail):cap(b.tail)], times, values, b.lastTime, b.lastDifference)
+	previousTime := b.lastTime
+	if count > 1 {
+		previousTime = times[count-2]
 	}
-	b.lastTime, b.lastDifference = lastTime, lastDifference
-	b.tail = b.tail[:len(b.tail)+index*minPointBytes]
-	b.tailCount += uint16(index)
-	return index
+	b.lastTime, b.lastDifference = times[count-1], times[count-1]-previousTime
+	b.tail = b.tail[:len(b.tail)+sizeBytes]
+	b.tailCount += uint16(count)
+	return count
 }
 
 func (b *Buffer) getFirstTailLimit() uint16 {
 	return ChunkPoints - uint16(b.scaleJitter(ChunkPoints/2))
 }
 
-// prepareTail makes room for one point.
-func (b *Buffer) prepareTail() {
+// prepareTail makes room for one point. If it must allocate, it provides for pointCount usual ones.
+func (b *Buffer) prepareTail(pointCount int) {
 	switch b.tailLimit {
 	case 0:
 		b.tailLimit = b.getFirstTailLimit()
@@ -147,7 +126,7 @@ func (b *Buffer) prepareTail() {
 		return
 	}
 	if capacity < fullTailBytes {
-		capacity = min(max(2*capacity+b.scaleJitter(6*capacity), minTailBytes), fullTailBytes)
+		capacity = min(max(2*capacity+b.scaleJitter(6*capacity), minTailBytes, len(b.tail)+pointCount*usualPointBytes+maxTailPointBytes), fullTailBytes)
 	} else {
 		capacity += capacity / 4
 	}
@@ -168,15 +147,6 @@ func (b *Buffer) Append(times []int64, values []float64) {
 		}
 		index += b.appendNext(times[index:], values[index:])
 	}
-}
-
-// appendNext appends at least the first point to the tail, and returns their number.
-func (b *Buffer) appendNext(times []int64, values []float64) int {
-	if count := b.appendShortGroups(times, values); count > 0 {
-		return count
-	}
-	b.AppendPoint(times[0], values[0])
-	return 1
 }
 
 // appendToTail is Append for points that fit in the tail.

@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"unsafe"
@@ -98,12 +99,16 @@ func (w *workspace) mergeRunTails(tails []runTail) multirun.Points {
 func appendRunTailChunks(chunks []Chunk, tails []runTail) []Chunk {
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
-	if len(tails) > 1 {
+	// A pair of collectors usually writes the same points in two runs.
+	isPair := len(tails) == 2 && bytes.Equal(tails[0].log.tail, tails[1].log.tail)
+	if len(tails) > 1 && !isPair {
 		return appendChunks(chunks, space.mergeRunTails(tails))
 	}
+	runs := []series.RunID{tails[0].run, tails[len(tails)-1].run}[:len(tails)]
+	slices.SortFunc(runs, series.RunID.Compare)
 	extended := appendChunks(chunks, multirun.NewOrdinary(space.decodeTail(tails[0].log.tail, int(tails[0].log.tailCount))))
 	for index := len(chunks); index < len(extended); index++ {
-		extended[index].Block = multirun.AssignRun(extended[index].Block, int(extended[index].Count), tails[0].run)
+		extended[index].Block = multirun.AssignRuns(extended[index].Block, int(extended[index].Count), runs...)
 	}
 	return extended
 }

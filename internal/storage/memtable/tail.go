@@ -27,69 +27,42 @@ const (
 	maxTailPointBytes = minPointBytes + 8 + 4
 )
 
-// encodeTailPoint writes one point to output, and returns its size.
-func encodeTailPoint(output *[maxTailPointBytes]byte, change int64, valueBits uint64) int {
-	head, size := valueBits>>lowValueBits<<tagBits, minPointBytes
-	switch {
-	case uint64(change+changeBias) < escapeInt32:
-		head |= uint64(change + changeBias)
-	case change == int64(int32(change)):
-		head, size = head|escapeInt32, size+4
-	default:
-		head, size = head|escapeInt64, size+8
-	}
-	lowBits := uint32(valueBits & lowValueMask)
-	if lowBits != 0 {
-		head |= tagLowBits
-	}
-	binary.LittleEndian.PutUint64(output[:], head)
-	binary.LittleEndian.PutUint64(output[minPointBytes:], uint64(change))
-	if lowBits == 0 {
-		return size
-	}
-	binary.LittleEndian.PutUint32(output[size:], lowBits)
-	return size + 4
-}
-
-// The usual points, of minPointBytes, are coded in groups, which share their bounds checks and branches.
-const (
-	groupPoints = 4
-	// groupPaddingBytes lets each point be accessed as 8 bytes.
-	groupPaddingBytes = 8 - minPointBytes
-)
-
-type shortGroup [groupPoints*minPointBytes + groupPaddingBytes]byte
-
-// putPoint overwrites the start of the next point.
-func (g *shortGroup) putPoint(index int, code, valueBits uint64) {
-	binary.LittleEndian.PutUint64(g[index*minPointBytes:], valueBits>>(lowValueBits-tagBits)|code)
-}
-
-func (g *shortGroup) getTag(index int) int64 { return int64(g[index*minPointBytes] & (1<<tagBits - 1)) }
-
-func (g *shortGroup) getValue(index int) float64 {
-	return math.Float64frombits(binary.LittleEndian.Uint64(g[index*minPointBytes:]) >> tagBits << lowValueBits)
-}
-
-// decodeShortGroups is decodeTail for the leading groups of usual points, which follow a point with time and difference.
-func decodeShortGroups(tail []byte, times []int64, values []float64, time, difference int64) (count int) {
-	limit := min(len(times), (len(tail)-groupPaddingBytes)/minPointBytes)
-	for ; count <= limit-groupPoints; count += groupPoints {
-		group := (*shortGroup)(tail[count*minPointBytes:])
-		tag0, tag1, tag2, tag3 := group.getTag(0), group.getTag(1), group.getTag(2), group.getTag(3)
-		if tag0 >= escapeInt32 || tag1 >= escapeInt32 || tag2 >= escapeInt32 || tag3 >= escapeInt32 {
-			break
+// encodeTail writes points that follow one with lastTime and lastDifference, while output has maxTailPointBytes left.
+func encodeTail(output []byte, times []int64, values []float64, lastTime, lastDifference int64) (sizeBytes, pointCount int) {
+	values = values[:len(times)]
+	for index, time := range times {
+		if sizeBytes > len(output)-maxTailPointBytes {
+			return sizeBytes, index
 		}
-		t, v := (*[groupPoints]int64)(times[count:]), (*[groupPoints]float64)(values[count:])
-		advanceTime := func(tag int64) int64 {
-			difference += tag - changeBias
-			time += difference
-			return time
+		point := (*[maxTailPointBytes]byte)(output[sizeBytes:])
+		change, valueBits := time-lastTime-lastDifference, math.Float64bits(values[index])
+		lastTime, lastDifference = time, time-lastTime
+		code, size := uint64(change+changeBias), minPointBytes
+		if code|valueBits&lowValueMask<<tagBits < escapeInt32 {
+			binary.LittleEndian.PutUint64(point[:], valueBits>>(lowValueBits-tagBits)|code)
+			sizeBytes += minPointBytes
+			continue
 		}
-		t[0], t[1], t[2], t[3] = advanceTime(tag0), advanceTime(tag1), advanceTime(tag2), advanceTime(tag3)
-		v[0], v[1], v[2], v[3] = group.getValue(0), group.getValue(1), group.getValue(2), group.getValue(3)
+		switch {
+		case code < escapeInt32:
+		case change == int64(int32(change)):
+			code, size = escapeInt32, size+4
+		default:
+			code, size = escapeInt64, size+8
+		}
+		lowBits := uint32(valueBits & lowValueMask)
+		if lowBits != 0 {
+			code |= tagLowBits
+		}
+		binary.LittleEndian.PutUint64(point[:], valueBits>>lowValueBits<<tagBits|code)
+		binary.LittleEndian.PutUint64(point[minPointBytes:], uint64(change))
+		if lowBits != 0 {
+			binary.LittleEndian.PutUint32(point[size:], lowBits)
+			size += 4
+		}
+		sizeBytes += size
 	}
-	return count
+	return sizeBytes, len(times)
 }
 
 // decodeTail fills times and values, whose length is the point count of tail.
@@ -98,30 +71,28 @@ func decodeTail(tail []byte, times []int64, values []float64) {
 	values = values[:len(times)]
 	wire.Prefetch(tail)
 	offset := 0
-	for index := 0; index < len(times); index++ {
-		// The groups never include the last point, which lacks the padding.
-		if count := decodeShortGroups(tail[offset:], times[index:], values[index:], time, difference); count > 0 {
-			index += count
-			offset += count * minPointBytes
-			time, difference = times[index-1], times[index-1]-times[index-2]
-		}
-		point := tail[offset : offset+minPointBytes]
-		tag := point[0]
-		valueBits := uint64(binary.LittleEndian.Uint32(point[1:]))<<32 | uint64(tag>>tagBits)<<lowValueBits
+	for index := range times {
+		point := (*[minPointBytes]byte)(tail[offset : offset+minPointBytes])
+		tag := int64(point[0] & (1<<tagBits - 1))
+		valueBits := uint64(binary.LittleEndian.Uint32(point[1:]))<<32 | uint64(point[0]>>tagBits)<<lowValueBits
 		offset += minPointBytes
-		switch code := int64(tag & (tagLowBits - 1)); {
-		case code < escapeInt32:
-			difference += code - changeBias
-		case code == escapeInt32:
-			difference += int64(int32(binary.LittleEndian.Uint32(tail[offset:])))
-			offset += 4
-		default:
-			difference += int64(binary.LittleEndian.Uint64(tail[offset:]))
-			offset += 8
-		}
-		if tag&tagLowBits != 0 {
-			valueBits |= uint64(binary.LittleEndian.Uint32(tail[offset:]))
-			offset += 4
+		if tag < escapeInt32 {
+			difference += tag - changeBias
+		} else {
+			switch code := tag & (tagLowBits - 1); code {
+			case escapeInt32:
+				difference += int64(int32(binary.LittleEndian.Uint32(tail[offset:])))
+				offset += 4
+			case escapeInt64:
+				difference += int64(binary.LittleEndian.Uint64(tail[offset:]))
+				offset += 8
+			default:
+				difference += code - changeBias
+			}
+			if tag&tagLowBits != 0 {
+				valueBits |= uint64(binary.LittleEndian.Uint32(tail[offset:]))
+				offset += 4
+			}
 		}
 		time += difference
 		times[index], values[index] = time, math.Float64frombits(valueBits)

@@ -42,11 +42,15 @@ func (p Points) AppendBlock(buffer []byte, preferred series.Points) []byte {
 	return appendColumns(appendNestedBlock(append(buffer, runsHeader), preferred), p.listColumns(preferred))
 }
 
-// AssignRun returns the block in which run has the pointCount points of a codec block. It is a fast path of AppendBlock.
-func AssignRun(codecBlock []byte, pointCount int, run series.RunID) []byte {
-	const maxAddedBytes = 32
-	buffer := wire.AppendBytes(append(make([]byte, 0, len(codecBlock)+maxAddedBytes), runsHeader), codecBlock)
-	return appendColumns(buffer, []*runColumn{{run: run, spans: []indexSpan{{0, pointCount}}}})
+// AssignRuns returns the block in which each of runs, which ascend, has the pointCount points of a codec block. It is a fast path of AppendBlock.
+func AssignRuns(codecBlock []byte, pointCount int, runs ...series.RunID) []byte {
+	const maxHeaderBytes, maxRunBytes = 8, 24
+	buffer := wire.AppendBytes(append(make([]byte, 0, len(codecBlock)+maxHeaderBytes+len(runs)*maxRunBytes), runsHeader), codecBlock)
+	columns := make([]*runColumn, len(runs))
+	for index, run := range runs {
+		columns[index] = &runColumn{run: run, spans: []indexSpan{{0, pointCount}}}
+	}
+	return appendColumns(buffer, columns)
 }
 
 func appendColumns(buffer []byte, columns []*runColumn) []byte {

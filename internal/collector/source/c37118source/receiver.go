@@ -304,7 +304,7 @@ func (r *Receiver) acceptFrame(frame *dataFrame, config *configuration) {
 	if r.matcher.isRecording {
 		creationTime = r.recordedAt
 	}
-	run, isAssigned := r.runs.AssignRun(frameTime, creationTime)
+	run, isAssigned := r.runs.AssignRuns(frameTime, creationTime)
 	if !isAssigned {
 		r.counters.RecordProblem(source.OverwritingFrames, 1, "the frame at "+formatTime(frameTime))
 		r.keepUndecoded(frame, config, config)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/dev/synth"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -19,13 +20,14 @@ type walkProducer struct {
 	columns    *Columns
 	values     []float32
 	frameCount int64
+	clock      synth.Clock
 }
 
 func (p *walkProducer) makeMutation(frameCount int) Mutation {
 	frames := batch.Frames{ColumnCount: len(p.values), Values: make([]float64, 0, frameCount*len(p.values))}
 	for range frameCount {
 		p.frameCount++
-		frames.Times = append(frames.Times, 1.8e18+p.frameCount*25_000_000/3)
+		frames.Times = append(frames.Times, p.clock.Time(p.frameCount))
 		for column := range p.values {
 			p.values[column] += (rand.Float32() - 0.5) / 10
 			frames.Values = append(frames.Values, float64(p.values[column]))
@@ -38,13 +40,14 @@ func (p *walkProducer) makeMutation(frameCount int) Mutation {
 	return Mutation{Mutation: &pb.Mutation{Points: batch.Encode(frames, indexes)}, Columns: p.columns}
 }
 
-// BenchmarkApply measures the way from committed blocks to compressed chunks, for one node of two workloads.
+// BenchmarkApply measures the way from committed blocks to compressed chunks, for one node of each workload.
 func BenchmarkApply(b *testing.B) {
-	b.Run("peer", func(b *testing.B) { benchmarkApply(b, 64, 156, 12) })
-	b.Run("headroom", func(b *testing.B) { benchmarkApply(b, 16, 781, 1) })
+	b.Run("peer", func(b *testing.B) { benchmarkApply(b, 64, 156, 12, synth.TimestampsExact) })
+	b.Run("headroom", func(b *testing.B) { benchmarkApply(b, 16, 781, 1, synth.TimestampsC37118) })
+	b.Run("grid", func(b *testing.B) { benchmarkApply(b, 16, 781, 6, synth.TimestampsC37118) })
 }
 
-func benchmarkApply(b *testing.B, producerCount, columnCount, frameCount int) {
+func benchmarkApply(b *testing.B, producerCount, columnCount, frameCount int, model synth.TimestampModel) {
 	set := NewSet(task.System, 1<<40, 1)
 	ranges := slices.Repeat([]*Range{set.Add(cluster.RangeEpoch{Epoch: 1})}, columnCount)
 	producers := make([]walkProducer, producerCount)
@@ -54,6 +57,7 @@ func benchmarkApply(b *testing.B, producerCount, columnCount, frameCount int) {
 			ids[column] = journaltest.GetStreamID(index*columnCount + column)
 		}
 		producers[index] = walkProducer{columns: set.Bind(ranges, ids), values: slices.Repeat([]float32{200}, columnCount)}
+		producers[index].clock = synth.Clock{Model: model, StartNs: 1.8e18, RateHz: 120}
 	}
 	var duration time.Duration
 	for b.Loop() {
