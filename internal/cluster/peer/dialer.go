@@ -2,11 +2,13 @@ package peer
 
 import (
 	"context"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/presence"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
@@ -14,6 +16,16 @@ import (
 func NewNetwork(dialer *transport.Dialer) Network { return dialerNetwork{dialer} }
 
 type dialerNetwork struct{ dialer *transport.Dialer }
+
+var _ EventLoop = dialerNetwork{}
+
+func (dialerNetwork) AfterFunc(ctx context.Context, delay time.Duration, callback func()) task.Timer {
+	return transport.AfterFuncOnLoop(ctx, delay, callback)
+}
+
+func (dialerNetwork) HoldWrites(duration time.Duration, release func()) {
+	transport.HoldInput(duration, release)
+}
 
 func (n dialerNetwork) Replica(address string) Replica {
 	return remoteReplica{

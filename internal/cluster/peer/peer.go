@@ -4,10 +4,12 @@ package peer
 
 import (
 	"context"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
@@ -23,6 +25,14 @@ type Network interface {
 	DialLoop(ctx context.Context, forwarder, address string) (transport.Stream, error)
 	// HoldPresence is presence.Hold.
 	HoldPresence(ctx context.Context, address string, journal cluster.JournalID) error
+}
+
+// EventLoop is implemented by a Network whose timers are cheaper than those of the scheduler. No callback may block.
+type EventLoop interface {
+	// AfterFunc is transport.AfterFuncOnLoop.
+	AfterFunc(ctx context.Context, delay time.Duration, callback func()) task.Timer
+	// HoldWrites is transport.HoldInput.
+	HoldWrites(duration time.Duration, release func())
 }
 
 // Replica has the RPCs of a journal replica. proto/ documents them.

@@ -49,6 +49,7 @@ type Config struct {
 type Writer struct {
 	config Config
 	ctx    context.Context
+	loop   peer.EventLoop // Nil if the network has none.
 	// The mutex is held while items are added to the queues, which keeps them in journal order.
 	outbox         workQueue[outgoingRecord]
 	completions    workQueue[func()]
@@ -80,7 +81,11 @@ func Start(ctx context.Context, config Config) *Writer {
 	w.completions = workQueue[func()]{scheduler: config.Scheduler, process: w.runCompletions}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.idleTimer = config.Scheduler.AfterFunc(protocol.EchoInterval, w.sendIdleHeartbeat)
+	if w.loop, _ = config.Network.(peer.EventLoop); w.loop != nil {
+		w.idleTimer = w.loop.AfterFunc(ctx, protocol.EchoInterval, w.sendIdleHeartbeat)
+	} else {
+		w.idleTimer = config.Scheduler.AfterFunc(protocol.EchoInterval, w.sendIdleHeartbeat)
+	}
 	for index := range w.members {
 		config.Scheduler.Go(func() { w.runMember(index) })
 	}
@@ -195,7 +200,11 @@ func (w *Writer) HasFillingMember() bool {
 }
 
 func (w *Writer) startInterval(interval time.Duration) {
-	w.config.Scheduler.AfterFunc(interval, w.endInterval)
+	if w.loop != nil {
+		w.loop.HoldWrites(interval, w.endInterval) // Small writes cannot enter a record before then.
+	} else {
+		w.config.Scheduler.AfterFunc(interval, w.endInterval)
+	}
 }
 
 func (w *Writer) endInterval() {

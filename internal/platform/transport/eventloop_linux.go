@@ -18,6 +18,7 @@ const (
 	// After maxPollDuration, the remaining sockets of a poll continue on their own goroutines.
 	maxPollDuration = 5 * time.Millisecond
 	hangupEvents    = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	socketEvents    = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 )
 
 // eventLoop serves the sockets that are ready, one after another, on one
@@ -27,11 +28,17 @@ type eventLoop struct {
 	poller *poller
 	// isRelay marks the loops of Conn.MoveToRelayLoop.
 	isRelay bool
-	// sockets maps an int32 descriptor to its *socket. The loop takes no lock that opening or closing
+	// sources maps an int32 descriptor to its eventSource. The loop takes no lock that opening or closing
 	// a socket holds, because many reconnects would then stop all connections. See journal/decisions/overload-collapse.md.
-	sockets sync.Map
-	// socketCount is guarded by the mutex of eventLoops.
-	socketCount int
+	sources sync.Map
+	// sourceCount is guarded by the mutex of eventLoops.
+	sourceCount int
+}
+
+// eventSource is a socket, a timer or the inputGate.
+type eventSource interface {
+	// handleEvents runs on the loop, and should end before deadline.
+	handleEvents(events uint32, deadline time.Time)
 }
 
 var eventLoops struct {
@@ -39,44 +46,54 @@ var eventLoops struct {
 	running []*eventLoop
 }
 
-// joinEventLoop sets s.loop, unless it fails.
-func joinEventLoop(s *socket, isRelay bool) error {
+// joinEventLoop adds a source to a shared loop, and returns that.
+func joinEventLoop(descriptor int, events uint32, source eventSource, isRelay bool) (*eventLoop, error) {
 	loop, err := acquireEventLoop(isRelay)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	loop.sockets.Store(int32(s.descriptor), s)
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.descriptor)}
-	if err := unix.EpollCtl(loop.poller.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, &event); err != nil {
-		loop.removeSocket(s.descriptor)
+	return loop, loop.addSource(descriptor, events, source)
+}
+
+// addSource requires that the caller has counted source.
+func (l *eventLoop) addSource(descriptor int, events uint32, source eventSource) error {
+	l.sources.Store(int32(descriptor), source)
+	if err := unix.EpollCtl(l.poller.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)}); err != nil {
+		l.removeSource(descriptor)
 		return fmt.Errorf("epoll_ctl: %w", err)
 	}
-	s.loop = loop
 	return nil
 }
 
-// moveToRelayLoop leaves s on its loop if no other can be started.
-func (s *socket) moveToRelayLoop() {
+// moveToLoop leaves s on its loop if join fails. The new loop reports the input that is already there.
+func (s *socket) moveToLoop(join func() (*eventLoop, error)) (hasMoved bool) {
 	s.descriptorMutex.Lock()
 	defer s.descriptorMutex.Unlock()
 	if s.descriptor < 0 {
-		return
+		return false
 	}
-	previous := s.loop
-	if err := joinEventLoop(s, true); err == nil {
-		previous.removeSocket(s.descriptor)
+	loop, err := join()
+	if err == nil {
+		s.loop.removeSource(s.descriptor)
+		s.loop = loop
 	}
+	return err == nil
 }
 
-// acquireEventLoop counts one more socket for a loop, which then runs until the matching removeSocket.
+// moveToSharedLoop requires that s is on no loop of that kind.
+func (s *socket) moveToSharedLoop(isRelay bool) (hasMoved bool) {
+	return s.moveToLoop(func() (*eventLoop, error) { return joinEventLoop(s.descriptor, socketEvents, s, isRelay) })
+}
+
+// acquireEventLoop counts one more source for a loop, which then runs until the matching removeSource.
 func acquireEventLoop(isRelay bool) (*eventLoop, error) {
 	eventLoops.mutex.Lock()
 	defer eventLoops.mutex.Unlock()
 	running := slices.DeleteFunc(slices.Clone(eventLoops.running), func(l *eventLoop) bool { return l.isRelay != isRelay })
 	if len(running) > 0 {
-		smallest := slices.MinFunc(running, func(a, b *eventLoop) int { return a.socketCount - b.socketCount })
-		if smallest.socketCount < socketsPerLoop || len(running) >= runtime.GOMAXPROCS(0)/processorsPerLoop {
-			smallest.socketCount++
+		smallest := slices.MinFunc(running, func(a, b *eventLoop) int { return a.sourceCount - b.sourceCount })
+		if smallest.sourceCount < socketsPerLoop || len(running) >= runtime.GOMAXPROCS(0)/processorsPerLoop {
+			smallest.sourceCount++
 			return smallest, nil
 		}
 	}
@@ -84,20 +101,20 @@ func acquireEventLoop(isRelay bool) (*eventLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop := &eventLoop{poller: poller, isRelay: isRelay, socketCount: 1}
+	loop := &eventLoop{poller: poller, isRelay: isRelay, sourceCount: 1}
 	eventLoops.running = append(eventLoops.running, loop)
 	go poller.run(loop.handleEvents)
 	return loop, nil
 }
 
-// removeSocket ends the loop with its last socket. descriptor must still be open.
-func (l *eventLoop) removeSocket(descriptor int) {
+// removeSource ends the loop with its last source. descriptor must still be open.
+func (l *eventLoop) removeSource(descriptor int) {
 	_ = unix.EpollCtl(l.poller.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil)
-	l.sockets.Delete(int32(descriptor))
+	l.sources.Delete(int32(descriptor))
 	eventLoops.mutex.Lock()
 	defer eventLoops.mutex.Unlock()
-	l.socketCount--
-	if l.socketCount == 0 {
+	l.sourceCount--
+	if l.sourceCount == 0 {
 		eventLoops.running = slices.DeleteFunc(eventLoops.running, func(other *eventLoop) bool { return other == l })
 		l.poller.stop()
 	}
@@ -106,19 +123,20 @@ func (l *eventLoop) removeSocket(descriptor int) {
 func (l *eventLoop) handleEvents(events []unix.EpollEvent) {
 	deadline := time.Now().Add(maxPollDuration)
 	for _, event := range events {
-		value, isOpen := l.sockets.Load(event.Fd)
-		if !isOpen {
-			continue
+		if source, isOpen := l.sources.Load(event.Fd); isOpen {
+			source.(eventSource).handleEvents(event.Events, deadline)
 		}
-		s := value.(*socket)
-		if event.Events&hangupEvents != 0 {
-			s.hasHangup.Store(true)
-		}
-		if event.Events&(unix.EPOLLOUT|hangupEvents) != 0 {
-			s.isWritable.Notify()
-		}
-		if event.Events&(unix.EPOLLIN|hangupEvents) != 0 {
-			s.handleInput(deadline)
-		}
+	}
+}
+
+func (s *socket) handleEvents(events uint32, deadline time.Time) {
+	if events&hangupEvents != 0 {
+		s.hasHangup.Store(true)
+	}
+	if events&(unix.EPOLLOUT|hangupEvents) != 0 {
+		s.isWritable.Notify()
+	}
+	if events&(unix.EPOLLIN|hangupEvents) != 0 {
+		s.handleInput(deadline)
 	}
 }

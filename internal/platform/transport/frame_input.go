@@ -18,6 +18,10 @@ type frameInput struct {
 	frameBytes int
 	received   []byte
 
+	usesGate, isGated bool
+	// smallFrameCount counts the frames since the last large one.
+	smallFrameCount int
+
 	onProgress func() // It may be nil.
 	// progressAt is the time of the first incomplete read of the frame, or of the last call of onProgress for it.
 	progressAt time.Time
@@ -39,6 +43,25 @@ func (i *frameInput) reportProgress() {
 	} else if now.Sub(i.progressAt) >= progressInterval {
 		i.progressAt = now
 		i.onProgress()
+	}
+}
+
+// A connection is behind the gate from minGatedFrameCount consecutive frames of less than maxGatedFrameBytes.
+// So the gate delays neither the first writes after a takeover, nor a backfill.
+const (
+	minGatedFrameCount = 32
+	maxGatedFrameBytes = 16 << 10
+)
+
+// UseGate lets HoldInput postpone the input of c while that consists of small frames. It must precede the first read.
+func (c *Conn) UseGate() { c.input.usesGate = c.socket != nil }
+
+func (c *Conn) updateGating(frameBytes int) {
+	input := &c.input
+	if frameBytes >= maxGatedFrameBytes {
+		input.smallFrameCount, input.isGated = 0, input.isGated && !c.socket.moveToSharedLoop(false)
+	} else if input.smallFrameCount++; input.smallFrameCount == minGatedFrameCount && !input.isGated {
+		input.isGated = c.socket.moveToGate()
 	}
 }
 
@@ -81,6 +104,9 @@ func (c *Conn) readPrefix() error {
 	}
 	_, _ = c.reader.Discard(LengthPrefixBytes)
 	c.input.hasPrefix, c.input.frameBytes = true, int(size)
+	if c.input.usesGate {
+		c.updateGating(int(size))
+	}
 	return nil
 }
 

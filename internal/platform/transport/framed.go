@@ -142,7 +142,7 @@ func (c *Conn) writeBacklog() {
 // aggregator would otherwise delay the responses of its own journal, and be taken for a slow node.
 func (c *Conn) MoveToRelayLoop() {
 	if c.socket != nil {
-		c.socket.moveToRelayLoop()
+		c.socket.moveToSharedLoop(true)
 	}
 }
 

@@ -67,7 +67,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 	if err := errors.Join(controlError, err); err != nil {
 		return nil, fmt.Errorf("duplicate the socket to %v: %w", conn.RemoteAddr(), err)
 	}
-	if err := joinEventLoop(s, false); err != nil {
+	if s.loop, err = joinEventLoop(s.descriptor, socketEvents, s, false); err != nil {
 		_ = unix.Close(s.descriptor)
 		return nil, err
 	}
@@ -147,7 +147,7 @@ func (s *socket) Close() error {
 	if descriptor < 0 {
 		return nil
 	}
-	s.loop.removeSocket(descriptor)
+	s.loop.removeSource(descriptor)
 	if s.discardsOutput.Load() {
 		disableLinger(descriptor)
 	}

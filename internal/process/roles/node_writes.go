@@ -37,6 +37,7 @@ func serveWrites(env *server.Environment, component *node.Node) {
 		component.ServeWrites(ctx, stream, &audit.WriteAuthorizer{Log: env.Audit, Caller: caller})
 	}
 	env.Mux.Handle(transport.WritePath, transport.LimitClientStreams(transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
+		conn.UseGate()
 		serveStream(ctx, conn, security.GetCaller(ctx))
 	})))
 	env.Mux.Handle(transport.ChannelsPath, transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
