@@ -40,6 +40,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Queries share half of the processors in time slices](decisions/query-admission.md)
 - [The memory of requests in progress](decisions/request-memory.md)
 - [The heap goal stays at its recent peak](decisions/heap-goal.md)
+- [Writes outlast the buffers in an outage of the object store](decisions/spilled-buffers.md)
 - [The nodes of a host flush one at a time](decisions/flush-queue.md)
 - [Rewrites and replays are bounded by decoded size](decisions/decoded-size.md)
 
