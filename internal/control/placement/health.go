@@ -153,6 +153,9 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && evidence.mayBeAtFault(statuses[id]) {
 			diagnosis.ProbeNode = m.chooseProbeNode(statuses)
 		}
+		if len(node.pending) > 0 && m.lastOutageAt.Equal(now) { // The duration of an outage does not make a replay slow.
+			node.replayingSince, node.replayProgressAt = now, now
+		}
 		var moved []*cluster.Range
 		if isAtFault && failureTime >= replayFailureTimeout {
 			moved = node.pending

@@ -116,6 +116,20 @@ func TestStalledReplayIsMovedWithBackoff(t *testing.T) {
 	}
 }
 
+func TestReplayIsNotMovedAtTheEndOfAnOutage(t *testing.T) {
+	m := newTestMonitor()
+	m.startReplay(0)
+	for _, failingMs := range []int64{1, 0} {
+		for _, status := range m.statuses {
+			status.FlushFailingMs = failingMs
+		}
+		duration := stalledReplayTimeout/2 + time.Duration(failingMs)*time.Minute
+		if diagnosis, elapsed := m.observeFor(duration); len(diagnosis.SlowReplays) > 0 {
+			t.Fatalf("diagnosis=%+v after %v with FlushFailingMs=%d, expected no slow replay", diagnosis, elapsed, failingMs)
+		}
+	}
+}
+
 func TestPendingRangesLeaveANodeThatCannotFlushBeforeItIsSealed(t *testing.T) {
 	m := newTestMonitor()
 	m.startReplay(0)
