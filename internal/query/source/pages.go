@@ -22,6 +22,10 @@ const (
 	// MaxReadAheadBytes bounds the expected size of the first rounds of the groups that have started.
 	MaxReadAheadBytes = 96 << 20
 	maxStartedGroups  = 32
+	// Adjacent names are in different ranges, and each range stores its leaves together. A scan of more than one group therefore
+	// starts with a shared round, in which each call has whole ranges. Its small pages complete an event. See journal/decisions/fleet-reads.md.
+	minSharedPageBytes   = 2 << 10
+	maxSharedStreamCount = MaxReadAheadBytes / minSharedPageBytes
 )
 
 // cursor is the progress of a query on one stream.
@@ -145,10 +149,21 @@ func (r Reader) ScanPages(ctx context.Context, query *pb.QueryRequest, ids []ser
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var started []startedGroup
+		var unstarted []*cursor
 		startedCount, startedBytes, streamBytes := 0, 0, 0 // streamBytes is twice the mean size of a stream in the last group.
 		for ; startedCount < len(ids) || len(started) > 0; started[0], started = (startedGroup{}), started[1:] {
 			for startedCount < len(ids) && len(started) < maxStartedGroups && startedBytes < budget.ScaleBatch(ctx, MaxReadAheadBytes) {
-				group := r.startGroup(ctx, query, ids, startedCount, interval, streamBytes)
+				if len(unstarted) == 0 && len(started) > 0 && streamBytes <= minPageBytes {
+					break // The previous shared round still holds its memory.
+				} else if len(unstarted) == 0 {
+					var err error
+					if unstarted, err = r.fetchSharedRound(ctx, query, ids[startedCount:], interval, streamBytes); err != nil {
+						yield(pagePart{}, series.AsError(err))
+						return
+					}
+				}
+				group := r.startGroup(ctx, query, unstarted, startedCount, streamBytes)
+				unstarted = unstarted[len(group.cursors):]
 				started, startedCount, startedBytes = append(started, group), startedCount+len(group.cursors), startedBytes+group.expectedBytes
 			}
 			for round, err := range started[0].rounds {
@@ -171,19 +186,35 @@ func (r Reader) ScanPages(ctx context.Context, query *pb.QueryRequest, ids []ser
 	}
 }
 
-// startGroup starts the next streams from the index start. streamBytes is their expected size, or 0 if that is unknown.
-func (r Reader) startGroup(ctx context.Context, query *pb.QueryRequest, ids []series.StreamID, start int, interval series.Interval, streamBytes int) startedGroup {
+// fetchSharedRound returns cursors for the first of ids. They have their first pages if they are many, and may be short.
+func (r Reader) fetchSharedRound(ctx context.Context, query *pb.QueryRequest, ids []series.StreamID, interval series.Interval, streamBytes int,
+) ([]*cursor, error) {
+	cursors := newCursors(ids[:min(len(ids), budget.ScaleBatch(ctx, maxSharedStreamCount))], interval)
+	if len(cursors) <= maxGroupStreamCount || streamBytes > minPageBytes {
+		return cursors, nil
+	}
+	return cursors, r.fetchPages(ctx, query, cursors, budget.ScaleBatch(ctx, MaxReadAheadBytes)/len(cursors))
+}
+
+// startGroup starts the first of unstarted, which has the index start. streamBytes is their expected size, or 0 if that is unknown.
+func (r Reader) startGroup(ctx context.Context, query *pb.QueryRequest, unstarted []*cursor, start, streamBytes int) startedGroup {
 	count := min(max(roundBytes/max(streamBytes, 1), minGroupStreamCount), maxGroupStreamCount)
-	count = min(budget.ScaleBatch(ctx, count), len(ids)-start)
+	count = min(budget.ScaleBatch(ctx, count), len(unstarted))
 	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/count, minPageBytes)
-	group := startedGroup{cursors: newCursors(ids[start:start+count], interval), expectedBytes: count * pageBytes}
+	group := startedGroup{cursors: unstarted[:count], expectedBytes: count * pageBytes}
 	if streamBytes > 0 {
 		group.expectedBytes = count * min(streamBytes, pageBytes)
 	}
 	group.rounds = task.Prefetch(ctx, r.scheduler, func(yield func([]pagePart, error) bool) {
 		cursors, selected := group.cursors, group.cursors
+		if cursors[0].isStarted {
+			selected = nil
+		}
 		for head := 0; head < len(cursors); {
-			err := r.fetchPages(ctx, query, selected, pageBytes)
+			var err error
+			if len(selected) > 0 {
+				err = r.fetchPages(ctx, query, selected, pageBytes)
+			}
 			var round []pagePart
 			for ; head < len(cursors) && err == nil; head++ {
 				for len(cursors[head].pages) > 0 {
