@@ -133,12 +133,13 @@ func (c *Committer) flushTrees(
 		earliestTime = c.config.GetEarliestTime()
 	}
 	for position, update := range updates {
-		hold.PinRange(update.Base.Index)
+		state := hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
 			Stamp: now, EarliestTime: earliestTime, IsInherited: update.Base.Flushed.Epoch != update.Base.Epoch,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
+			WritesIndex:    state.Permits(cluster.FormatVersion5),
 		}
 	}
 	running := c.statuses.beginFlush(updates)
