@@ -105,10 +105,7 @@ func aggregateValues(rowTime int64, values []float64, fullTurn float64) series.A
 		unwrapAlongShortestArc(values, rangeStart, fullTurn)
 		result.Min, result.Max = slices.Min(values), slices.Max(values)
 	}
-	for _, value := range values { // The differences keep the digits of a frequency, and no partial sum overflows.
-		result.Mean += (value/2 - result.Min/2) / float64(len(values))
-	}
-	result.Mean = min(result.Min+result.Mean+result.Mean, result.Max)
+	result.Mean = min(max(computeMean(values), result.Min), result.Max)
 	result.Median, result.Spread = findMedian(values), result.Max-result.Min
 	for _, value := range []*float64{&result.Min, &result.Mean, &result.Median, &result.Max} {
 		if isWrapped && *value > rangeStart+fullTurn {
@@ -116,6 +113,18 @@ func aggregateValues(rowTime int64, values []float64, fullTurn float64) series.A
 		}
 	}
 	return result
+}
+
+// computeMean uses a compensated sum. Its scale is a power of two, which keeps it finite and adds no rounding error above 1e-300.
+func computeMean(values []float64) float64 {
+	const scale = 0x1p-16
+	var sum, compensation float64
+	for _, value := range values {
+		next := sum + value*scale
+		added := next - sum
+		sum, compensation = next, compensation+(sum-(next-added))+(value*scale-added)
+	}
+	return (sum + compensation) / float64(len(values)) / scale
 }
 
 // unwrapAlongShortestArc moves angles into the turn from rangeStart, and then adds a turn to those before the largest gap.
