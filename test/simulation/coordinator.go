@@ -24,6 +24,7 @@ func (c *Cluster) addCoordinators() {
 	}
 	for index, address := range etcdAddresses {
 		host := c.addHost(fmt.Sprint("coordinator", index))
+		host.setSite(c.Settings.Sites.getMemberSite(index))
 		member := host.addServer(address, func(ctx context.Context, endpoint *network.Endpoint) {
 			c.Etcd.StartMember(index, endpoint)
 			endpoint.Process.Select(task.Channels{ctx.Done()})

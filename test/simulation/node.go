@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -50,6 +49,7 @@ func (c *Cluster) addNodes() {
 		if index%c.Settings.NodesPerHost == 0 {
 			host = c.addHost(fmt.Sprint("host", index/c.Settings.NodesPerHost))
 			host.Rack = c.getRackName(index / c.Settings.NodesPerHost)
+			host.setSite(c.Settings.Sites.getNodeSite(index / c.Settings.NodesPerHost))
 		}
 		added := &Node{Bucket: c.Bucket}
 		added.Server = host.addServer(fmt.Sprint("node", index), added.runProcess)
@@ -102,7 +102,7 @@ func (n *Node) runComponent(
 	}
 	config := n.cluster.Settings.Node
 	config.Name, config.Address = n.Name, n.Name
-	config.Location = cluster.Location("site/" + n.Host.Rack + "/" + n.Host.Name)
+	config.Location = n.Host.getLocation()
 	config.ApplyWorkerCount = cmp.Or(config.ApplyWorkerCount, 2)
 	config.SubscriptionLimits = n.cluster.Settings.Sizes.Subscription
 	service.Node, err = node.Open(ctx, dependencies, config)

@@ -59,6 +59,7 @@ func (c *Cluster) addReplicas() {
 func (c *Cluster) newReplica(id cluster.ReplicaID, address string, disk *memfs.Disk) *Replica {
 	r := &Replica{ID: id, disk: disk, oldDisk: memfs.New(), isJoining: true}
 	r.Server = c.addHost(address).addServer(address, r.runProcess)
+	r.Host.setSite(c.Settings.Sites.getMemberSite(id.Member))
 	r.onPowerLoss = func() { r.disk.Crash(c.random) }
 	c.replicasByAddress[address] = r
 	return r
@@ -74,6 +75,9 @@ func (r *Replica) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 	defer directory.Close()
 	config := c.Settings.Replica
 	config.ID, config.GroupSize, config.Address = r.ID, c.Settings.GroupSize, r.Name
+	if c.Settings.Sites.Count() > 1 {
+		config.Location = r.Host.getLocation()
+	}
 	// By default there is no space reserve, which would receive most flipped bits.
 	config.SpaceReserveBytes = cmp.Or(config.SpaceReserveBytes, -1)
 	err = c.runWithConfigStore(ctx, endpoint, func(ctx context.Context, store *configstore.Store) error {

@@ -15,6 +15,8 @@ type Settings struct {
 	NodeCount, NodesPerHost int
 	// RackCount is the number of racks to which the hosts are assigned in turn. Zero means one.
 	RackCount int
+	// Sites is the zero value for a cluster in one site.
+	Sites Sites
 	// CoordinatorCount is at most 3, which is the number of etcd members.
 	CoordinatorCount int
 	RangeCount       int

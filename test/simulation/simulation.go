@@ -132,6 +132,7 @@ func (s Scenario) Run(seed uint64, trace io.Writer) Result {
 func (c *Cluster) createCluster() {
 	c.loop.DrawTaskDelay = c.drawTaskDelay
 	c.network = network.New(c.loop, c.drawNetworkLatency)
+	c.Settings.Sites.setRoundTrips(c.network)
 	c.Bucket, c.BackupBucket = remotestore.NewBucket(), remotestore.NewBucket()
 	c.OperatorHost, c.OperatorBucket = c.addHost("operator"), c.Bucket
 	c.operator = c.OperatorHost.link.NewEndpoint(c.loop.NewProcess("operator"))

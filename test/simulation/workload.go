@@ -67,6 +67,7 @@ func startWorkload(c *Cluster, streams []*stream) *workload {
 	for index := range c.Settings.ProducerCount {
 		w.sensors = append(w.sensors, newSensors(index, c.Settings))
 		host := c.addHost(fmt.Sprint("client", index))
+		host.setSite(c.Settings.Sites.getClientSite())
 		host.addServer(fmt.Sprint("producer", index), func(ctx context.Context, endpoint *network.Endpoint) {
 			w.abandonWrites(index)
 			newProducer(w, index, endpoint).run(ctx)

@@ -3,6 +3,7 @@ package memetcd
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
@@ -46,23 +47,35 @@ func (s *server) isRunning() bool {
 	return s != nil && !s.endpoint.Process.IsDead() && !s.endpoint.Process.IsPaused()
 }
 
-func (s *server) hasQuorum() bool {
-	reachableCount := 0
+// listRoundTrips returns what the sites add to the round trip to each member that s reaches, itself included.
+func (s *server) listRoundTrips() (roundTrips []time.Duration) {
 	for _, other := range s.cluster.members {
 		if !other.server.isRunning() {
 			continue
 		}
 		local, remote := s.endpoint.Host, other.server.endpoint.Host
 		if !local.GetLink(remote).IsBlocked() && !remote.GetLink(local).IsBlocked() {
-			reachableCount++
+			roundTrips = append(roundTrips, 2*local.GetLink(remote).GetSiteDelay())
 		}
 	}
-	return reachableCount > len(s.cluster.members)/2
+	return roundTrips
+}
+
+func (s *server) hasQuorum() bool { return len(s.listRoundTrips()) > len(s.cluster.members)/2 }
+
+// getQuorumRoundTrip returns zero without a quorum.
+func (s *server) getQuorumRoundTrip() time.Duration {
+	roundTrips := s.listRoundTrips()
+	if len(roundTrips) <= len(s.cluster.members)/2 {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(s.cluster.members)/2]
 }
 
 // waitForQuorum takes the time of a round of Raft messages.
 func (s *server) waitForQuorum(ctx context.Context) error {
-	delay := s.cluster.loop.DrawDuration(minRoundTime, maxRoundTime)
+	delay := s.cluster.loop.DrawDuration(minRoundTime, maxRoundTime) + s.getQuorumRoundTrip()
 	for s.endpoint.Process.Sleep(ctx, delay) {
 		if s.hasQuorum() {
 			return nil

@@ -24,6 +24,8 @@ type Network struct {
 	hosts       []*Host
 	ports       map[string]*port
 	impairments []*Impairment
+	// siteDelays has the time that a message needs from one site to another.
+	siteDelays map[[2]int]time.Duration
 	// sentBytes is nil except during MeasureTraffic.
 	sentBytes map[processPair]int
 }
@@ -37,6 +39,9 @@ type port struct {
 
 // Host is a machine.
 type Host struct {
+	// Site is an argument of SetRoundTrip.
+	Site int
+
 	network      *Network
 	index        int
 	outgoing     []*Link // By the index of the receiving host.
@@ -55,16 +60,23 @@ type Conditions struct {
 
 // Link is one direction between two hosts.
 type Link struct {
-	network       *Network
-	conditions    Conditions
-	degradedUntil time.Duration
-	blockedUntil  time.Duration
-	busyUntil     time.Duration
+	network          *Network
+	sender, receiver *Host
+	conditions       Conditions
+	degradedUntil    time.Duration
+	blockedUntil     time.Duration
+	busyUntil        time.Duration
 }
 
 // New returns a network whose healthy links take drawLatency for each message.
 func New(loop *virtual.Loop, drawLatency func() time.Duration) *Network {
-	return &Network{loop: loop, drawLatency: drawLatency, ports: map[string]*port{}}
+	return &Network{loop: loop, drawLatency: drawLatency, ports: map[string]*port{}, siteDelays: map[[2]int]time.Duration{}}
+}
+
+// SetRoundTrip adds half of roundTrip to each message between the hosts of two sites.
+func (n *Network) SetRoundTrip(site, otherSite int, roundTrip time.Duration) {
+	n.siteDelays[[2]int{site, otherSite}] = roundTrip / 2
+	n.siteDelays[[2]int{otherSite, site}] = roundTrip / 2
 }
 
 // AddHost returns a new host that has power and no address.
@@ -73,7 +85,7 @@ func (n *Network) AddHost() *Host {
 	n.hosts = append(n.hosts, added)
 	for _, host := range n.hosts {
 		for len(host.outgoing) < len(n.hosts) {
-			host.outgoing = append(host.outgoing, &Link{network: n})
+			host.outgoing = append(host.outgoing, &Link{network: n, sender: host, receiver: n.hosts[len(host.outgoing)]})
 		}
 	}
 	return added
@@ -91,6 +103,11 @@ func (h *Host) HasPower() bool { return !h.isPoweredOff }
 
 // GetLink returns the link from h to receiver.
 func (h *Host) GetLink(receiver *Host) *Link { return h.outgoing[receiver.index] }
+
+// GetSiteDelay returns what the distance between the sites of its hosts adds to each message.
+func (l *Link) GetSiteDelay() time.Duration {
+	return l.network.siteDelays[[2]int{l.sender.Site, l.receiver.Site}]
+}
 
 // Block holds the messages that are sent within duration until its end.
 func (l *Link) Block(duration time.Duration) {
@@ -113,7 +130,7 @@ func (l *Link) Transmit(sizeBytes int, deliver func()) (departsAt time.Duration)
 func (l *Link) transmitAfter(delay time.Duration, sizeBytes int, deliver func()) (departsAt time.Duration) {
 	loop := l.network.loop
 	departsAt = max(loop.Now()+delay, l.blockedUntil)
-	latency := l.network.drawLatency()
+	latency := l.network.drawLatency() + l.GetSiteDelay()
 	if departsAt < l.degradedUntil {
 		latency += l.conditions.Delay
 		if rate := l.conditions.BytesPerSecond; rate > 0 {

@@ -141,3 +141,21 @@ func TestCrashClosesThePresenceConnectionFirst(t *testing.T) {
 		f.record(f.client.HoldPresence(context.Background(), address, 1))
 	}, "1.001s presence closed")
 }
+
+func TestSiteRoundTrip(t *testing.T) {
+	f := newFixture()
+	f.server.Host.Site = 1
+	f.server.network.SetRoundTrip(0, 1, 40*time.Millisecond)
+	f.client.Host.GetLink(f.server.Host).Transmit(0, func() {
+		f.server.Host.GetLink(f.client.Host).Transmit(0, func() {
+			f.record("response")
+			f.loop.Stop()
+		})
+	})
+	if err := f.loop.Run(); err != nil {
+		t.Fatal(err)
+	}
+	if expected := []string{"42ms response"}; !slices.Equal(f.events, expected) {
+		t.Errorf("events are %q, expected %q", f.events, expected)
+	}
+}
