@@ -175,14 +175,22 @@ func TestConfigStoreCompactsItsHistory(t *testing.T) {
 
 // The crashes interrupt rejoins and resumptions at random steps.
 func TestCoordinatorsRecoverFromOverlappingCrashes(t *testing.T) {
-	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	for _, count := range []int{3, 6} {
+		t.Run(fmt.Sprint(count, " members"), func(t *testing.T) {
+			crashCoordinators(t, startCluster(t, localcluster.Config{NodeCount: 1, CoordinatorCount: count}))
+		})
+	}
+}
+
+func crashCoordinators(t *testing.T, c *testCluster) {
 	const roundCount, crashCount = 3, 6
+	names := c.ListNames(localcluster.RoleCoordinator)
 	for round := range roundCount {
 		c.putKey(fmt.Sprint("round/", round), "")
 		for range crashCount {
 			var victims []string
-			for _, index := range rand.Perm(len(coordinators))[:1+rand.N(len(coordinators))] {
-				victims = append(victims, coordinators[index])
+			for _, index := range rand.Perm(len(names))[:1+rand.N(len(names))] {
+				victims = append(victims, names[index])
 			}
 			delay := rand.N(700 * time.Millisecond)
 			t.Logf("round %d: kill %v, restart, and wait %v", round, victims, delay)
@@ -190,11 +198,11 @@ func TestCoordinatorsRecoverFromOverlappingCrashes(t *testing.T) {
 			c.Apply(c.Restart, victims...)
 			time.Sleep(delay)
 		}
-		c.waitUntilHealthy(coordinators...)
+		c.waitUntilHealthy(names...)
 		response, err := c.DialEtcd().Get(t.Context(), "round/", clientv3.WithPrefix())
 		require.NoError(t, err)
-		if voters := c.listVoters(); len(response.Kvs) != round+1 || len(voters) != 3 {
-			t.Fatalf("round %d: the store has %d keys and the voters %x, expected %d and three", round, len(response.Kvs), voters, round+1)
+		if voters := c.listVoters(); len(response.Kvs) != round+1 || len(voters) != len(names) {
+			t.Fatalf("round %d: the store has %d keys and the voters %x, expected %d and %d", round, len(response.Kvs), voters, round+1, len(names))
 		}
 	}
 }

@@ -22,10 +22,9 @@ func (c *Cluster) StartAdditional(name, template string, flags map[string]string
 	location := path.Join(string(process.Location.GetRack()), name)
 	values := map[string]string{"--name": name, "--location": location, "--data-dir": filepath.Join(c.config.DataDirectory, name)}
 	for _, flag := range []string{"--listen", "--etcd-listen", "--peer-listen"} {
-		if err := c.layout.assignPort(name + flag); err != nil {
+		if values[flag], err = c.AssignAddress(name, flag); err != nil {
 			return err
 		}
-		values[flag] = c.layout.address(name + flag)
 	}
 	values["--peers"] = name + "=" + values["--peer-listen"] // A coordinator is a config store of its own.
 	maps.DeleteFunc(values, func(flag, _ string) bool { return !slices.Contains(process.Args, flag) })
@@ -43,6 +42,20 @@ func (c *Cluster) StartAdditional(name, template string, flags map[string]string
 	c.supervisors = append(c.supervisors, added)
 	c.supervisorsMutex.Unlock()
 	return added.start()
+}
+
+// AssignAddress returns the value that StartAdditional gives the listener flag of the process name.
+func (c *Cluster) AssignAddress(name, flag string) (string, error) {
+	err := c.layout.assignPort(name + flag)
+	return c.layout.address(name + flag), err
+}
+
+// GetFlag returns the value of flag, or the empty string if the process lacks it.
+func (p Process) GetFlag(flag string) string {
+	if index := slices.Index(p.Args, flag); index >= 0 {
+		return p.Args[index+1]
+	}
+	return ""
 }
 
 // SetFlag replaces or adds a flag for the next start of the process name.
