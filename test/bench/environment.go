@@ -132,7 +132,7 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 		e.clientAddressCount = len(options.Schedule.ListNames(faultplan.RoleClient))
 	}
 	objectDirectory := filepath.Join(directory, localcluster.ObjectDirectoryName)
-	if e.objectStore, err = startObjectStore(ctx, objectDirectory, w.Cluster.S3, options.Seed); err != nil {
+	if e.objectStore, err = startObjectStores(ctx, objectDirectory, w.Cluster, options.Seed); err != nil {
 		return err
 	}
 	journalArgs := w.Cluster.JournalArgs
@@ -181,6 +181,22 @@ func (e *environment) delaySites(w workload.Workload, processes []localcluster.P
 	}
 	e.removeDelays, err = fault.DelaySites(w.Cluster.Sites, processes)
 	return err
+}
+
+func startObjectStores(ctx context.Context, directory string, config workload.Cluster, seed uint64) (fault.ObjectStore, error) {
+	if config.Sites == nil {
+		return startObjectStore(ctx, directory, config.S3, seed)
+	}
+	var stores fault.SiteStores
+	for index := range config.Sites.GetLayout().GetFullSiteCount() {
+		store, err := startObjectStore(ctx, directory+"-"+localcluster.SiteName(index), config.S3, seed)
+		if err != nil {
+			stores.Close()
+			return nil, err
+		}
+		stores = append(stores, store)
+	}
+	return stores, nil
 }
 
 func startObjectStore(ctx context.Context, directory string, s3 *workload.S3Profile, seed uint64) (fault.ObjectStore, error) {

@@ -83,18 +83,20 @@ func matchClients(clientCount int) packetMatch {
 	return matchAddresses([]string{fmt.Sprintf("%s-%s", getClientAddress(0), getClientAddress(clientCount-1))})
 }
 
-// cutPower kills processes after it has cut them off, so that no peer sees their connections close.
+// cutPower kills processes after it has cut them off, so that no peer sees their connections close. A whole site loses its object store too.
 func (i *Injector) cutPower(processes []localcluster.Process) (undo func() error, err error) {
 	reconnect, err := dropPackets(processes, true, true)
 	if err != nil {
 		return nil, err
 	}
 	var killing errgroup.Group
+	stores := i.selectSiteStores(processes)
+	killing.Go(func() error { return stores.SetAvailable(false) })
 	for _, process := range processes {
 		killing.Go(func() error { return i.Cluster.Kill(process.Name) })
 	}
 	return func() error {
-		err := errors.Join(killing.Wait(), reconnect())
+		err := errors.Join(killing.Wait(), stores.SetAvailable(true), reconnect())
 		for _, process := range processes {
 			err = errors.Join(err, i.Cluster.Restart(process.Name))
 		}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,62 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/bench/workload"
 )
+
+// SiteStores is the object store of a cluster that has one in each of its first sites. An outage affects all of them.
+type SiteStores []ObjectStore
+
+// URL implements ObjectStore.
+func (s SiteStores) URL() string {
+	var storeURLs []string
+	for _, store := range s {
+		storeURLs = append(storeURLs, store.URL())
+	}
+	return localcluster.FormatSiteStores(storeURLs...)
+}
+
+// Endpoint returns that of the first store, so a fault of the paths to the object store affects only that one.
+func (s SiteStores) Endpoint() string { return s[0].Endpoint() }
+
+// SetAvailable implements ObjectStore.
+func (s SiteStores) SetAvailable(isAvailable bool) (err error) {
+	for _, store := range s {
+		err = errors.Join(err, store.SetAvailable(isAvailable))
+	}
+	return err
+}
+
+// SumObjectSizes returns the size of the largest store.
+func (s SiteStores) SumObjectSizes(ctx context.Context) (maxBytes int64, _ error) {
+	for _, store := range s {
+		sizeBytes, err := store.SumObjectSizes(ctx)
+		if err != nil {
+			return 0, err
+		}
+		maxBytes = max(maxBytes, sizeBytes)
+	}
+	return maxBytes, nil
+}
+
+// Close implements ObjectStore.
+func (s SiteStores) Close() {
+	for _, store := range s {
+		store.Close()
+	}
+}
+
+// selectSiteStores returns the stores of the sites whose processes are all among processes.
+func (i *Injector) selectSiteStores(processes []localcluster.Process) (selected SiteStores) {
+	stores, _ := i.ObjectStore.(SiteStores)
+	for index, store := range stores {
+		isSpared := func(member localcluster.Process) bool {
+			return !slices.ContainsFunc(processes, func(process localcluster.Process) bool { return process.Name == member.Name })
+		}
+		if !slices.ContainsFunc(i.Cluster.ListSiteProcesses(localcluster.SiteName(index)), isSpared) {
+			selected = append(selected, store)
+		}
+	}
+	return selected
+}
 
 // DelaySites delays the packets between the sites of processes, and those of the
 // clients that use NewClientDialFunc. The processes need not be running yet.
