@@ -32,7 +32,10 @@ func RunReplica(ctx context.Context, env *server.Environment, dataDirectory stri
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Directory: directory,
 	}, config)
 	env.Mux.Handle(pbconnect.NewRestoreServiceHandler(component, transport.HandlerOptions()))
-	appends := transport.FramedHandler(func(_ context.Context, conn *transport.Conn) { component.ServeAppends(conn) })
+	appends := transport.FramedHandler(func(_ context.Context, conn *transport.Conn) {
+		conn.UseGate()
+		component.ServeAppends(conn)
+	})
 	env.Mux.Handle(transport.AppendPath, delayUntilReady(component.Ready(), appends))
 	env.Mux.Handle(presence.Pattern, delayUntilReady(component.Ready(), presence.NewHandler(component.OpenPresence)))
 	go func() {

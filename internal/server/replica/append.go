@@ -46,6 +46,8 @@ func (r *Replica) ServeAppends(conn transport.Stream) {
 // receiveAppends returns nil when the connection ends.
 func (r *Replica) receiveAppends(conn transport.Stream, id cluster.JournalID, session *store.Session) (refusal error) {
 	r.detector.recordRequest(id, 0, &pb.AppendRequest{})
+	r.syncs.writerCount.Add(1)
+	defer r.syncs.writerCount.Add(-1)
 	var refusedAt time.Time
 	_ = transport.ReceiveEach(conn, func(request *pb.AppendRequest, _ bool) error {
 		if len(request.Padding) > 0 {
@@ -80,7 +82,7 @@ func (r *Replica) handleAppend(conn transport.Stream, session *store.Session, re
 	if response != nil {
 		r.sendResponse(conn, response)
 	} else if err == nil {
-		r.hasQueued.Notify()
+		r.syncs.requestSync()
 	}
 	return err
 }

@@ -79,7 +79,7 @@ type Replica struct {
 
 	checkpoints *checkpointWriter
 	detector    *detector
-	hasQueued   task.Signal
+	syncs       syncPacer
 	// readerStateMutex lets only one reader call applyState, which can wait for the disk.
 	readerStateMutex task.Mutex
 	// inspectionMutex keeps InspectDisk from reading the disk once isLoaded is set.
@@ -102,10 +102,12 @@ func New(dependencies Dependencies, config Config) *Replica {
 	r := &Replica{
 		config: config, scheduler: scheduler, network: dependencies.Network,
 		configStore: dependencies.ConfigStore, directory: dependencies.Directory,
-		checkpoints: &checkpointWriter{directory: dependencies.Directory, mutex: scheduler.NewMutex()},
-		detector:    newDetector(scheduler), hasQueued: task.NewSignal(),
+		checkpoints:      &checkpointWriter{directory: dependencies.Directory, mutex: scheduler.NewMutex()},
+		detector:         newDetector(scheduler),
 		readerStateMutex: scheduler.NewMutex(), inspectionMutex: scheduler.NewMutex(), ready: make(chan struct{}),
 	}
+	r.syncs.isDue, r.syncs.countQueued = task.NewSignal(), func() int { return r.store.CountQueued() }
+	r.syncs.loop, _ = dependencies.Network.(peer.EventLoop)
 	if config.SpaceReserveBytes >= 0 {
 		r.directory = vfs.AddSpaceReserve(r.directory, vfs.SpaceReserveConfig{
 			SizeBytes: cmp.Or(config.SpaceReserveBytes, spaceReserveBytes), IsBulkFile: store.IsRecordFile, Mutex: scheduler.NewMutex(),
@@ -261,7 +263,8 @@ func (r *Replica) logFailure(operation string, err error) {
 }
 
 func (r *Replica) runSync(ctx context.Context) {
-	for r.scheduler.Wait(ctx, r.hasQueued) {
+	for r.scheduler.Wait(ctx, r.syncs.isDue) {
+		r.syncs.startIntervalIfBusy()
 		r.detector.beginSync()
 		acknowledge, err := r.store.Sync()
 		r.detector.endSync()
@@ -271,7 +274,7 @@ func (r *Replica) runSync(ctx context.Context) {
 			return
 		}
 		if r.store.CountQueued() > 0 {
-			r.hasQueued.Notify()
+			r.syncs.requestSync()
 		}
 	}
 }
