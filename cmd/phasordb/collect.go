@@ -55,6 +55,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	defer spool.Close()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	cluster := c.newCluster(logger)
+	cluster.DeviceCount = len(devices)
 	defer cluster.Close()
 	instance, err := collector.New(collector.Options{
 		Devices: devices, Store: cluster, Logger: logger,

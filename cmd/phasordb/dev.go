@@ -57,7 +57,7 @@ func (c *devCommand) printBanner(url string, credentials security.LocalCredentia
 			filepath.Join(credentials.Identity.Directory, security.AuthorityFileName), credentials.AdminTokenFile)
 	}
 	if c.Demo {
-		fmt.Printf("Demo:      a simulated fleet writes streams such as %s/substation-001/pmu-1/VA_MAG\n", devserver.DemoPrefix)
+		fmt.Printf("Demo:      a simulated fleet writes streams such as %s/substation-001::pmu-1/VA_MAG\n", devserver.DemoPrefix)
 	}
 	fmt.Println("Press Ctrl-C to stop.")
 }

@@ -68,11 +68,13 @@ def analyze_site(client: phasordb.Client, snapshot: str, prefix: str) -> dict[st
 
 
 def analyze_event(client: phasordb.Client, event_name: str, paths: dict[str, str]) -> pd.DataFrame:
+    # The text before "::" is a placement key, which keeps the streams of a site on one node.
+    prefixes = {site: f"{event_name}/{site}::pmu" for site in paths}
     for site, path in paths.items():
-        store_recording(client, f"{event_name}/{site}", path)
+        store_recording(client, prefixes[site], path)
     # The snapshot keeps the report reproducible after corrections, and beyond the retention.
     client.create_snapshot(event_name, prefix=f"{event_name}/")
-    return pd.DataFrame({site: analyze_site(client, event_name, f"{event_name}/{site}") for site in paths})
+    return pd.DataFrame({site: analyze_site(client, event_name, prefixes[site]) for site in paths})
 
 
 if __name__ == "__main__":

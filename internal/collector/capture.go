@@ -97,7 +97,7 @@ func (r *CaptureReader) openSchema(schema source.Schema) error {
 	}
 	r.schema, r.decoder, r.runs = schema, decoder, make([]importer.Run, len(streams))
 	for index, stream := range streams {
-		r.runs[index] = importer.Run{Name: strings.TrimPrefix(stream.Name, r.prefix+"/"), Tags: stream.Tags}
+		r.runs[index] = importer.Run{Name: strings.TrimPrefix(stream.Name, importer.TerminatePrefix(r.prefix)), Tags: stream.Tags}
 	}
 	return nil
 }

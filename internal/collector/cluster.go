@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// writerBufferBytes bounds the client's copy of the unacknowledged frames.
-	writerBufferBytes   = 64 << 20
-	maxConcurrentClaims = 64
+	// The client's copy of the unacknowledged frames holds a few seconds of them, because live frames wait behind it after an outage.
+	writerBytesPerDevice = 64 << 10
+	minWriterBytes       = 8 << 20
+	maxWriterBytes       = 64 << 20
+	maxConcurrentClaims  = 64
 )
 
 // Store is the database of a Collector. It needs only the scope write.
@@ -33,7 +35,8 @@ type WriteRunFunc func(ctx context.Context, run series.RunID, times []int64, val
 
 // Cluster is the Store that writes to PhasorDB. It connects late, so that collection can start while the cluster is down.
 type Cluster struct {
-	Dial func(context.Context) (*client.Client, error)
+	Dial        func(context.Context) (*client.Client, error)
+	DeviceCount int
 
 	client *client.Client
 	writer *client.Writer
@@ -43,7 +46,8 @@ type Cluster struct {
 // Connect implements Store.
 func (c *Cluster) Connect(ctx context.Context) (err error) {
 	if c.client, err = c.Dial(ctx); err == nil {
-		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
+		bufferBytes := min(max(int64(c.DeviceCount)*writerBytesPerDevice, minWriterBytes), maxWriterBytes)
+		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: bufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
 	}
 	return err
 }

@@ -18,11 +18,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/collector/sender"
 	"github.com/phasordb/phasordb/internal/collector/source"
 	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/series"
 )
 
 // pipeDevices runs devices on the fake clock of synctest. Each answers every request for its configuration.
@@ -320,4 +322,44 @@ func TestCopyOfAssumedFramesStaysWithinTheMemoryLimit(t *testing.T) {
 		require.Zero(t, h.devices.Receivers[0].GetCopyBytes())
 		h.destination.requireFrames(t, testStream, 0, 2000, 1)
 	})
+}
+
+// narrowLink is a Store that transmits one write every 100 ms, in the order of the calls.
+type narrowLink struct{ *fakeDestination }
+
+func (l narrowLink) OpenStreams(streams []series.Stream) (WriteRunFunc, error) {
+	writeRun, err := l.fakeDestination.OpenStreams(streams)
+	return func(ctx context.Context, run series.RunID, times []int64, values []float64) (sender.Ack, error) {
+		time.Sleep(100 * time.Millisecond)
+		return writeRun(ctx, run, times, values)
+	}, err
+}
+
+func TestLiveFramesPrecedeTheBacklog(t *testing.T) {
+	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+		const backlogCount, liveCount = 120 * testframes.Rate, 5 * testframes.Rate
+		disk, destination := memfs.New(), newFakeDestination()
+		h := p.start(disk, newPausedDestination(), nil)
+		p.sendFrames(0, backlogCount, 0)
+		require.NoError(t, h.stop())
+
+		h = p.start(disk, destination, func(options *Options) { options.Store = narrowLink{destination} })
+		p.sendFrames(backlogCount, backlogCount+liveCount, 0)
+		time.Sleep(time.Second)
+		actual := destination.getPoints(testStream)
+		require.Contains(t, actual, testframes.GetTime(backlogCount+liveCount-1))
+		require.NotContains(t, actual, testframes.GetTime(backlogCount-1))
+		time.Sleep(20 * time.Second)
+		destination.requireFrames(t, testStream, 0, backlogCount+liveCount, 1)
+	})
+}
+
+func TestDeviceNameHasAPlacementKey(t *testing.T) {
+	for deviceName, expected := range map[string]string{"north::pmu1": "north::pmu1/PMU/VA.magnitude", "pmu1::": "pmu1::PMU/VA.magnitude"} {
+		simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+			h := p.start(memfs.New(), newFakeDestination(), func(options *Options) { options.Devices[0].Name = deviceName })
+			p.sendFrames(0, 100, 0)
+			h.destination.requireFrames(t, expected, 0, 100, 1)
+		})
+	}
 }

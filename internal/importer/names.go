@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strings"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -64,4 +65,12 @@ func (t *streamTable) checkSourceID(run Run, stored series.Stream) error {
 		return fmt.Errorf("the column %q belongs to the stream %q, which has the points of the column with @%s; use another --prefix", run.Name, stored.Name, earlier)
 	}
 	return nil
+}
+
+// TerminatePrefix returns prefix with a final slash, unless it ends in series.KeySeparator.
+func TerminatePrefix(prefix string) string {
+	if strings.HasSuffix(prefix, series.KeySeparator) {
+		return prefix
+	}
+	return strings.TrimSuffix(prefix, "/") + "/"
 }

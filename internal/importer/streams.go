@@ -57,7 +57,7 @@ type streamTable struct {
 
 func newStreamTable(destination Destination) *streamTable {
 	if destination.Prefix != "" {
-		destination.Prefix = strings.TrimSuffix(destination.Prefix, "/") + "/"
+		destination.Prefix = TerminatePrefix(destination.Prefix)
 	}
 	return &streamTable{
 		runNames:    map[series.StreamID]string{},

@@ -16,13 +16,17 @@ import (
 // describeStreams returns a stream for the time quality, and then one for each
 // value of config.AppendValues. Their names and tags extend those of device.
 func describeStreams(device series.Stream, config *c37118.Config, stationNames []string) []series.Stream {
+	prefix := device.Name + "/" // A slash at the end of the name stays, as in earlier releases.
+	if strings.HasSuffix(device.Name, series.KeySeparator) {
+		prefix = device.Name
+	}
 	deviceTags := mergeTags(device.Tags, "device", device.Name, "rate", formatRate(config.DataRate))
-	streams := []series.Stream{newStream(device.Name+"/time_quality", mergeTags(deviceTags, "kind", "time_quality"))}
+	streams := []series.Stream{newStream(prefix+"time_quality", mergeTags(deviceTags, "kind", "time_quality"))}
 	for index, name := range stationNames {
 		station := &config.Stations[index]
 		tags := mergeTags(deviceTags, "station", name, "id_code", fmt.Sprint(station.IDCode), "nominal_frequency", fmt.Sprint(station.NominalFrequency),
 			"latitude", formatCoordinate(station.Latitude), "longitude", formatCoordinate(station.Longitude))
-		streams = appendStationStreams(streams, device.Name+"/"+name+"/", tags, station)
+		streams = appendStationStreams(streams, prefix+name+"/", tags, station)
 	}
 	return streams
 }

@@ -2,6 +2,7 @@
 //
 // Each batch belongs to a run, so neither the order of writes nor a repeated write changes the stored data. A device whose
 // streams cannot be opened or written therefore delays no other: its batches are loaded from their segments again later.
+// For the same reason, live frames can precede the backlog of an outage.
 package sender
 
 import (
@@ -26,6 +27,10 @@ const (
 	// shrinkDelay is the time after which a segment keeps only its postponed batches.
 	// Otherwise one blocked device would fill the spool with the frames of all.
 	shrinkDelay = 3 * RetryDelay
+	// A segment of the backlog waits while maxBacklogPoints of those before it are unacknowledged, so that live frames
+	// find a short queue. Writes older than maxBacklogWait do not count, because their range may be stalled.
+	maxBacklogPoints = 256 << 10
+	maxBacklogWait   = time.Second
 	// maxIdleDuration bounds the open schemas of a device that changes its configuration without end, as with a location from a GPS receiver.
 	maxIdleDuration = time.Minute
 )
@@ -87,7 +92,10 @@ type delivery struct {
 	loadedCount int
 	// isLoaded is set once that is all records of the closed segment.
 	isLoaded, isStarted bool
-	writes              []pendingWrite
+	// isLive means that the sender has seen the segment while it was open. The others are the backlog.
+	isLive bool
+	sentAt time.Time
+	writes []pendingWrite
 	// postponed has the targets all of whose batches must be written again.
 	postponed []*target
 	// acknowledgedAt is the time of the last acknowledgement, or zero if the segment has no acknowledged batch.
@@ -123,7 +131,7 @@ func (s *Sender) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		for _, segment := range s.spool.TakeNewSegments() {
-			s.unsent = append(s.unsent, &delivery{segment: segment})
+			s.unsent = append(s.unsent, &delivery{segment: segment, isLive: s.spool.IsOpen(segment)})
 		}
 		s.advanceStarted(ctx)
 		if s.sendNext(ctx) {
@@ -153,20 +161,54 @@ func (s *Sender) retry(ctx context.Context, message string, attempt func() error
 	}
 }
 
-// sendNext writes the new records of the oldest readable segment that has some. It reports whether another segment can be due.
+// sendNext writes the new records of the live segments, and then those of the oldest readable
+// segment of the backlog. It reports whether another segment can be due.
 func (s *Sender) sendNext(ctx context.Context) (hasMore bool) {
 	now := time.Now()
-	index := slices.IndexFunc(s.unsent, func(d *delivery) bool { return !now.Before(d.retryAt) })
-	if index < 0 {
-		return false
+	var oldest *delivery
+	for _, d := range slices.Clone(s.unsent) {
+		switch {
+		case now.Before(d.retryAt):
+		case d.isLive:
+			hasMore = s.sendSegment(ctx, d, oldest != nil) || hasMore
+		case oldest == nil:
+			oldest = d
+		}
 	}
-	next := s.unsent[index]
-	content, isLoaded := s.loadSegment(next, next.loadedCount)
-	if !isLoaded {
+	if oldest != nil && s.countBacklogPoints(now) < maxBacklogPoints {
+		s.sendSegment(ctx, oldest, false)
 		return true
 	}
+	return hasMore
+}
+
+func (s *Sender) countBacklogPoints(now time.Time) (pointCount int) {
+	for _, d := range s.started {
+		if !d.isLive && now.Sub(d.sentAt) < maxBacklogWait {
+			for _, pending := range d.writes {
+				pointCount += pending.pointCount
+			}
+		}
+	}
+	return pointCount
+}
+
+// sendSegment writes the new records of next, and reports whether those were its last.
+func (s *Sender) sendSegment(ctx context.Context, next *delivery, overtakesBacklog bool) (isComplete bool) {
+	now := time.Now()
+	content, isLoaded := s.loadSegment(next, next.loadedCount)
+	// The first of a device's configurations gets the plain names, so a new one must not overtake those of the backlog.
+	hasNewSchema := func(batch source.Batch) bool { return s.targets[batch.Schema] == nil }
+	if overtakesBacklog && slices.ContainsFunc(content.Batches, hasNewSchema) {
+		next.isLive = !content.IsClosed
+		return false
+	}
+	if !isLoaded {
+		return false
+	}
+	defer func() { next.sentAt = time.Now() }()
 	if next.loadedCount, next.isLoaded = content.RecordCount, content.IsClosed; next.isLoaded {
-		s.unsent = slices.Delete(s.unsent, index, index+1)
+		s.unsent = slices.DeleteFunc(s.unsent, func(d *delivery) bool { return d == next })
 	}
 	if !next.isStarted {
 		next.isStarted, s.started = true, append(s.started, next)

@@ -301,6 +301,13 @@ func (s *Spool) Load(segment *Segment, firstIndex int) (Content, error) {
 	return Content{joinRecords(records[min(firstIndex, len(records)):]), len(records), isClosed}, nil
 }
 
+// IsOpen reports whether segment receives the frames that arrive now.
+func (s *Spool) IsOpen(segment *Segment) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !segment.isClosed
+}
+
 func (s *Spool) readRecords(segment *Segment, fileName string) (records [][]source.Batch, _ error) {
 	content, err := vfs.ReadFile(s.options.Directory, fileName)
 	_, suffix := parseFileName(fileName)

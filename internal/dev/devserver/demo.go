@@ -23,7 +23,7 @@ const (
 	demoBufferedBytes  = 4 << 20
 )
 
-var demoFleet = synth.Fleet{Prefix: DemoPrefix, RateHz: demoRateHz, Values: synth.ValuesFloat32}
+var demoFleet = synth.Fleet{Prefix: DemoPrefix, KeyScope: synth.KeyScopeSubstation, RateHz: demoRateHz, Values: synth.ValuesFloat32}
 
 // demoQuantities has the tag quantity of a phasor's streams, by the first letter of the channel.
 var demoQuantities = map[byte]string{'V': "voltage", 'I': "current"}

@@ -82,7 +82,7 @@ func TestURLServesTheDemoAndWritesWhileOneNodeRemains(t *testing.T) {
 	defer c.Close()
 	var points series.Points
 	for len(points.Values) == 0 {
-		points, err = c.Raw(ctx, series.IDFromName(DemoPrefix+"/substation-001/pmu-1/FREQ"), series.AllTime)
+		points, err = c.Raw(ctx, series.IDFromName(DemoPrefix+"/substation-001::pmu-1/FREQ"), series.AllTime)
 		require.NoError(t, err)
 	}
 	if actual := points.Values[0]; actual < 59.9 || actual > 60.1 {

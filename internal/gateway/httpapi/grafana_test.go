@@ -76,7 +76,7 @@ func (q infinityQuery) parseRecords(t *testing.T, reply string) [][]string {
 }
 
 func testGrafanaDashboard(t *testing.T, s *testServer) {
-	const device, times = "demo/substation-001/pmu-1/", "1700000000000000000,1700000001000000000,1700000002000000000"
+	const device, times = "demo/substation-001::pmu-1/", "1700000000000000000,1700000001000000000,1700000002000000000"
 	s.writeStream(t, device+"VA_ANG", `"unit":"deg"`, times, "170,-170,-150")
 	s.writeStream(t, device+"VA_MAG", `"unit":"V"`, times, "7200,3600,7200")
 	s.writeStream(t, device+"VB_MAG", `"unit":"V"`, times, "0,0,0")

@@ -31,6 +31,9 @@ type signal struct {
 }
 
 func (s *signal) getDeviceName(device int) string {
+	if s.DevicesPerKey > 0 {
+		return fmt.Sprintf("%s/substation-%d::device-%d", s.prefix, device/s.DevicesPerKey, device)
+	}
 	return fmt.Sprintf("%s/device-%d", s.prefix, device)
 }
 

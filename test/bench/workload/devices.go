@@ -12,6 +12,8 @@ type Devices struct {
 	Count      int   `json:"count"`
 	RateHz     int64 `json:"rate_hz"`
 	Collectors int   `json:"collectors"`
+	// DevicesPerKey, if positive, is the number of devices that share a placement key.
+	DevicesPerKey int `json:"devices_per_key"`
 	// The clocks of SteppingCount devices go back by ClockStep.Size after one ClockStep.Period, and forward after the next.
 	SteppingCount int             `json:"stepping_count"`
 	ClockStep     ClockStep       `json:"clock_step"`
