@@ -31,20 +31,18 @@ func (h *Hints) ListRelatedIDs(ids []series.StreamID) []series.StreamID {
 	return related
 }
 
-// recordStreams takes streams with their metadata.
-func (h *Hints) recordStreams(catalog quantity.Catalog, streams []series.Stream) {
-	if h == nil || len(streams) >= quantity.MinListedCount {
+// recordLookups takes stored streams whose status streams have been looked up.
+func (h *Hints) recordLookups(catalog quantity.Catalog, stored []*quantity.Quantity) {
+	if h == nil || len(stored) >= quantity.MinListedCount {
 		return
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, stream := range streams {
-		if _, isRecorded := h.relatedIDs[stream.ID]; isRecorded || stream.Name == stream.ID.String() {
-			continue
-		}
+	for _, q := range stored {
+		ids := q.ListLookupIDs(catalog)
+		h.mutex.Lock()
 		if h.relatedIDs == nil || len(h.relatedIDs) == maxHintCount {
 			h.relatedIDs = map[series.StreamID][]series.StreamID{}
 		}
-		h.relatedIDs[stream.ID] = quantity.ListCandidateIDs(catalog, stream)
+		h.relatedIDs[q.Stream.ID] = ids
+		h.mutex.Unlock()
 	}
 }

@@ -52,11 +52,11 @@ func (e *Executor) prefetchStatuses(ctx context.Context, plan *Plan, streams []s
 	}
 	var ids []series.StreamID
 	for _, stream := range streams {
-		if stream.Name == "" || stream.Name == stream.ID.String() {
-			ids = append(ids, e.Hints.ListRelatedIDs([]series.StreamID{stream.ID})...)
-		} else {
-			ids = append(append(ids, stream.ID), quantity.ListCandidateIDs(e.Reader, stream)...)
+		related := e.Hints.ListRelatedIDs([]series.StreamID{stream.ID})
+		if len(related) == 1 && stream.Name != "" && stream.Name != stream.ID.String() {
+			related = append(related, quantity.ListCandidateIDs(e.Reader, stream)...)
 		}
+		ids = append(ids, related...)
 	}
 	return quantity.PrefetchStreams(ctx, e.Reader, ids)
 }
@@ -72,9 +72,6 @@ func (e *Executor) findDefaultStatuses(ctx context.Context, plan *Plan, catalog 
 	var warnings, parentWarnings []series.Warning
 	hasTimedOut := false
 	if err == nil {
-		if len(plan.Selection.Names) == 0 && plan.Selection.Filter == nil {
-			e.Hints.recordStreams(catalog, described)
-		}
 		lookupContext := ctx
 		if !plan.Status.IsStrict { // The possible names belong to ranges that the query may not need.
 			var cancel context.CancelFunc
@@ -83,6 +80,9 @@ func (e *Executor) findDefaultStatuses(ctx context.Context, plan *Plan, catalog 
 		}
 		warnings, err = quantity.FindOptionalStatusStreams(lookupContext, catalog, data.quantities)
 		hasTimedOut = err != nil && lookupContext.Err() != nil && ctx.Err() == nil
+	}
+	if err == nil {
+		e.Hints.recordLookups(catalog, data.quantities)
 	}
 	if plan.Status.IsStrict { // CountExcluded refuses an ambiguous name.
 		if err == nil && len(warnings) > 0 {

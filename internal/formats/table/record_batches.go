@@ -75,47 +75,60 @@ func (s *parquetSink) writeBatch(ctx context.Context, batch arrow.RecordBatch) e
 	return s.Flush()
 }
 
+// parquetChunkRows keeps the converted values in the processor's cache.
+const parquetChunkRows = 512
+
 func writeParquetColumn(output *parquet.ColumnWriter, columnIndex int, column arrow.Array, isNullable bool) error {
-	convert, presentLevel := newParquetConverter(column), 0
-	if isNullable {
-		presentLevel = 1
-	}
-	values, rowCount, hasNulls := make([]parquet.Value, 0, 512), column.Len(), column.NullN() > 0
-	for row := range rowCount {
-		if hasNulls && column.IsNull(row) {
-			values = append(values, parquet.NullValue().Level(0, 0, columnIndex))
-		} else {
-			values = append(values, convert(row).Level(0, presentLevel, columnIndex))
-		}
-		if len(values) == cap(values) || row == rowCount-1 {
-			if _, err := output.WriteRowValues(values); err != nil {
-				return err
+	convert, buffer := newParquetConverter(column), make([]parquet.Value, min(column.Len(), parquetChunkRows))
+	for start := 0; start < column.Len(); start += parquetChunkRows {
+		values := buffer[:min(column.Len()-start, parquetChunkRows)]
+		convert(values, start)
+		for index := 0; isNullable && index < len(values); index++ {
+			if column.IsNull(start + index) {
+				values[index] = parquet.NullValue()
+			} else {
+				values[index] = values[index].Level(0, 1, columnIndex)
 			}
-			values = values[:0]
+		}
+		if _, err := output.WriteRowValues(values); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+// parquetConverter fills values from the rows of a column, of which the first is start.
+type parquetConverter func(values []parquet.Value, start int)
+
 // newParquetConverter takes an array of one of the types in parquetNodes. A dictionary has strings.
-func newParquetConverter(column arrow.Array) func(row int) parquet.Value {
+func newParquetConverter(column arrow.Array) parquetConverter {
 	switch column := column.(type) {
-	case *array.Timestamp:
-		return func(row int) parquet.Value { return parquet.Int64Value(int64(column.Value(row))) }
-	case *array.Int64:
-		return func(row int) parquet.Value { return parquet.Int64Value(column.Value(row)) }
-	case *array.Float64:
-		return func(row int) parquet.Value { return parquet.DoubleValue(column.Value(row)) }
-	case *array.Boolean:
-		return func(row int) parquet.Value { return parquet.BooleanValue(column.Value(row)) }
-	case *array.Dictionary:
-		convert, entries := newParquetConverter(column.Dictionary()), make([]parquet.Value, column.Dictionary().Len())
-		for index := range entries {
-			entries[index] = convert(index)
+	case *array.Timestamp, *array.Int64:
+		integers := arrow.GetValues[int64](column.Data(), 1)
+		return func(values []parquet.Value, start int) {
+			for index := range values {
+				values[index] = parquet.Int64Value(integers[start+index])
+			}
 		}
-		indexes := column.Indices().(*array.Int32).Int32Values()
-		return func(row int) parquet.Value { return entries[indexes[row]] }
+	case *array.Float64:
+		return func(values []parquet.Value, start int) {
+			for index, number := range column.Float64Values()[start:][:len(values)] {
+				values[index] = parquet.DoubleValue(number)
+			}
+		}
+	case *array.Dictionary:
+		entries := make([]parquet.Value, column.Dictionary().Len())
+		newParquetConverter(column.Dictionary())(entries, 0)
+		return func(values []parquet.Value, start int) {
+			for index, entry := range column.Indices().(*array.Int32).Int32Values()[start:][:len(values)] {
+				values[index] = entries[entry]
+			}
+		}
 	default:
-		return func(row int) parquet.Value { return parquet.ByteArrayValue([]byte(column.(*array.String).Value(row))) }
+		return func(values []parquet.Value, start int) {
+			for index := range values {
+				values[index] = parquet.ValueOf(column.GetOneForMarshal(start + index))
+			}
+		}
 	}
 }

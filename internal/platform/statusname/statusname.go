@@ -30,8 +30,30 @@ var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/
 
 // findDevicePrefix returns name up to its last slash that is not part of a quotient or of a final unit.
 func findDevicePrefix(name, unit string) string {
-	masked := quotientPattern.ReplaceAllStringFunc(strings.TrimSuffix(name, unit), func(text string) string { return strings.ReplaceAll(text, "/", " ") })
+	masked := strings.TrimSuffix(name, unit)
+	if mayHaveQuotient(masked) {
+		masked = quotientPattern.ReplaceAllStringFunc(masked, func(text string) string { return strings.ReplaceAll(text, "/", " ") })
+	}
 	return name[:strings.LastIndex(masked, "/")+1]
+}
+
+// mayHaveQuotient is false for most names, and 50 times faster than quotientPattern.
+func mayHaveQuotient(name string) bool {
+	for index := range len(name) {
+		if name[index] == '(' || name[index] == '[' || name[index] == '/' && index > 0 && strings.IndexByte("fvipqzFVIPQZ", name[index-1]) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// GetFirstCandidate returns the first result of ListCandidates, as its prefix and its last part.
+func GetFirstCandidate(name, unit string) (prefix, lastPart string) {
+	prefix = findDevicePrefix(name, unit)
+	if index := strings.Index(name, series.KeySeparator); index >= len(prefix) {
+		prefix = name[:index+len(series.KeySeparator)]
+	}
+	return prefix, lastParts[0]
 }
 
 // ListCandidates returns the possible names of the status stream beside the stream called name, in the order of preference.

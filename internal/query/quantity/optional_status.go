@@ -25,7 +25,8 @@ const (
 // Catalog is a Source that can list streams.
 type Catalog interface {
 	Source
-	FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, _ error)
+	// FindNeighbors searches the ranges of ids, or all if that is nil.
+	FindNeighbors(ctx context.Context, ids []series.StreamID, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, _ error)
 }
 
 // prefetchedCatalog answers Describe from the result of an earlier call where it can.
@@ -34,6 +35,16 @@ type prefetchedCatalog struct {
 	// streams is complete when isFetched is closed.
 	streams   map[series.StreamID]*series.Stream
 	isFetched chan struct{}
+}
+
+// ListLookupIDs returns the streams that the lookup of the status stream of a stored stream has needed, apart from that itself.
+func (q *Quantity) ListLookupIDs(source Source) []series.StreamID {
+	stored := q.inputs[0]
+	prefix, lastPart := statusname.GetFirstCandidate(stored.stream.BaseName(), stored.stream.Tags["unit"])
+	if stored.status.Name == prefix+lastPart && !hasStatusColumn(stored.stream) {
+		return []series.StreamID{stored.status.ID}
+	}
+	return ListCandidateIDs(source, stored.stream)
 }
 
 // ListCandidateIDs returns the streams that the lookup of the status stream of stream can need.
@@ -91,9 +102,12 @@ func FindOptionalStatusStreams(ctx context.Context, catalog Catalog, stored []*Q
 	for index, q := range stored {
 		inputs[index] = q.inputs[0]
 	}
-	inputs, err := selectInputsNearStatuses(ctx, catalog, inputs)
+	unresolved, err := assignUsualStatuses(ctx, catalog, inputs)
 	if err == nil {
-		err = assignStatusStreams(ctx, catalog, inputs, refuseDuplicate)
+		unresolved, err = selectInputsNearStatuses(ctx, catalog, unresolved)
+	}
+	if err == nil {
+		err = assignStatusStreams(ctx, catalog, unresolved, refuseDuplicate)
 	}
 	if err != nil {
 		return nil, err
@@ -119,6 +133,35 @@ func newUncheckedWarning(stream series.Stream, reason string) series.Warning {
 	return series.Warning{Code: series.WarningFlaggedSamples, Name: stream.Name, Message: message}
 }
 
+// assignUsualStatuses finds the status streams that have their first possible name, with one lookup for each device. It returns the other inputs.
+func assignUsualStatuses(ctx context.Context, source Source, inputs []*input) (unresolved []*input, _ error) {
+	var candidates []series.Stream
+	positions, positionByPrefix := slices.Repeat([]int{-1}, len(inputs)), map[string]int{}
+	for index, input := range inputs {
+		if input.stream.Tags["status_stream"] != "" || hasStatusColumn(input.stream) {
+			continue
+		}
+		prefix, lastPart := statusname.GetFirstCandidate(input.stream.BaseName(), input.stream.Tags["unit"])
+		position, isListed := positionByPrefix[prefix]
+		if !isListed {
+			position, positionByPrefix[prefix], candidates = len(candidates), len(candidates), append(candidates, source.ResolveName(prefix+lastPart))
+		}
+		positions[index] = position
+	}
+	stored, err := source.Describe(ctx, series.ListIDs(candidates))
+	if err != nil {
+		return nil, err
+	}
+	for index, position := range positions {
+		if position < 0 || stored[position] == nil {
+			unresolved = append(unresolved, inputs[index])
+			continue
+		}
+		inputs[index].status = series.Stream{ID: candidates[position].ID, Name: candidates[position].Name, Tags: stored[position].Tags}
+	}
+	return unresolved, nil
+}
+
 // selectInputsNearStatuses removes inputs that cannot have a status stream, because none is beside, above or below their names.
 func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*input) ([]*input, error) {
 	if len(inputs) < MinListedCount {
@@ -130,16 +173,24 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 			prefix, _ = path.Split(strings.TrimSuffix(prefix, "/"))
 		}
 	}
-	above := &input{stream: series.Named(prefix + "channel")}
-	if err := assignStatusStreams(ctx, catalog, []*input{above}, refuseDuplicate); err != nil || above.hasStatus() || above.parentStatus.Name != "" {
-		return inputs, err
+	var neighbors []series.StreamID // If all inputs have keys, only their ranges can have their status streams.
+	if catalog.MayHaveOwnStatusStreams() || slices.ContainsFunc(inputs, func(i *input) bool { return measureKey(i.stream) == 0 }) {
+		above := &input{stream: series.Named(prefix + "channel")}
+		if err := assignStatusStreams(ctx, catalog, []*input{above}, refuseDuplicate); err != nil || above.hasStatus() || above.parentStatus.Name != "" {
+			return inputs, err
+		}
+	} else {
+		prefix = ""
+		for _, input := range inputs {
+			neighbors = append(neighbors, input.stream.ID)
+		}
 	}
 	separators, hasStatusBelow := []string{"/"}, map[string]bool{}
 	if slices.ContainsFunc(inputs, func(i *input) bool { return strings.Contains(i.stream.Name[len(prefix):], series.KeySeparator) }) {
 		separators = append(separators, series.KeySeparator)
 	}
 	for _, separator := range separators {
-		listed, matchCount, err := catalog.FindStreams(ctx, series.StreamFilter{Prefix: prefix, Contains: separator + "stat"}, 2*len(inputs))
+		listed, matchCount, err := catalog.FindNeighbors(ctx, neighbors, series.StreamFilter{Prefix: prefix, Contains: separator + "stat"}, 2*len(inputs))
 		if err != nil || matchCount > len(listed) {
 			return inputs, err
 		}

@@ -36,11 +36,17 @@ func listParentStatusNames(stream series.Stream) []string {
 
 // keepNamesOfKey removes those of names that lack the placement key of stream, if it has one. The lookup then needs only its range.
 func keepNamesOfKey(stream series.Stream, names []string) []string {
+	key := stream.Name[:measureKey(stream)]
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, key) })
+}
+
+// measureKey returns the length of the placement key of stream with its separator, or 0 if its ID does not derive from one.
+func measureKey(stream series.Stream) int {
 	length := strings.Index(stream.Name, series.KeySeparator)
 	if length < 0 || stream.ID.Version() != series.KeyedIDVersion || stream.BaseName() != stream.Name {
-		return names
+		return 0
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stream.Name[:length+len(series.KeySeparator)]) })
+	return length + len(series.KeySeparator)
 }
 
 // hasStatusColumn reports whether stream has status words below its name, and no tag that selects its status stream.
@@ -61,7 +67,14 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	for _, q := range quantities {
 		inputs = append(inputs, q.inputs...)
 	}
-	if err := assignStatusStreams(ctx, source, inputs, refuseDuplicate); err != nil {
+	unresolved, err := inputs, error(nil)
+	if len(inputs) >= MinListedCount { // For fewer, one round trip is faster.
+		unresolved, err = assignUsualStatuses(ctx, source, inputs)
+	}
+	if err == nil {
+		err = assignStatusStreams(ctx, source, unresolved, refuseDuplicate)
+	}
+	if err != nil {
 		return series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}
 	for _, input := range inputs {

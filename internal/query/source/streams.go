@@ -45,6 +45,11 @@ func (r Reader) FindStreams(ctx context.Context, filter series.StreamFilter, lim
 	return r.ListStreams(ctx, filter, limit, ListOptions{})
 }
 
+// FindNeighbors is FindStreams in the ranges of ids, or in all if that is nil.
+func (r Reader) FindNeighbors(ctx context.Context, ids []series.StreamID, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, err error) {
+	return r.ListStreams(ctx, filter, limit, ListOptions{neighbors: ids})
+}
+
 // FindStreamsWithOwnIDs is FindStreams for the streams whose IDs are not the series.LiteralID of their names.
 func (r Reader) FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error) {
 	streams, _, err := r.ListStreams(ctx, filter, limit, ListOptions{onlyOwnIDs: true})
@@ -64,6 +69,7 @@ type ListOptions struct {
 	DeletedSince series.SnapshotID
 	// ObserveOldNode, if not nil, is called for each reply of release 0.4.0, which looks like that of an older one.
 	ObserveOldNode func()
+	neighbors      []series.StreamID
 	onlyOwnIDs     bool
 	literalIDs     [][]byte
 }
@@ -81,8 +87,14 @@ func (r Reader) ListStreams(ctx context.Context, filter series.StreamFilter, lim
 	var mutex sync.Mutex
 	search, span := options.Search, *cmp.Or(options.Ranges, &RangeSpan{End: r.RangeCount()})
 	call := Call{MaxItemCount: r.getMaxItemCount()}
+	hasNeighbor := make([]bool, r.RangeCount())
+	for _, id := range options.neighbors {
+		hasNeighbor[series.RangeOf(id, len(hasNeighbor))] = true
+	}
 	for index := span.Start; index < span.End; index++ {
-		call.Ranges = append(call.Ranges, uint32(index))
+		if options.neighbors == nil || hasNeighbor[index] {
+			call.Ranges = append(call.Ranges, uint32(index))
+		}
 	}
 	call.Send = func(ctx context.Context, owner Owner, indexes []int) error {
 		ranges := make([]uint32, len(indexes))
