@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/schollz/progressbar/v3"
@@ -62,6 +63,9 @@ func (c *exportCommand) exportPartitions(ctx context.Context) error {
 	}
 	parameters := c.addParameters(c.buildParameters("start", c.Start, "end", c.End, "run", c.RunID))
 	parameters.Del("time_format")
+	if !slices.ContainsFunc([]string{"stream", "id", "prefix", "contains", "tag"}, parameters.Has) {
+		parameters.Set("prefix", "") // It selects every stream.
+	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		request := export.Request{Client: connection, Parameters: parameters, IsCommand: true, ReportWarning: printQueryWarning}
 		var last export.ExportProgress

@@ -42,7 +42,7 @@ func TestFleetCommands(t *testing.T) {
 		require.Contains(t, runner.runCommand(t, "query", "quality", "--prefix=pmu", "--rate=1", "--limit=1"), "\npmu00::V,stopped,1,")
 	})
 	t.Run("PartitionedExportResumes", func(t *testing.T) {
-		arguments := []string{"export", "--prefix=pmu", "-o", "event/"}
+		arguments := []string{"export", "-o", "event/"}
 		runner.runCommand(t, arguments...)
 		paths, _ := filepath.Glob(filepath.Join(runner.directory, "event/points/*"))
 		require.Len(t, paths, 2)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -174,11 +175,26 @@ func TestStatusLookupInUnavailableRanges(t *testing.T) {
 	const streamCount = 32
 	for index := range streamCount {
 		s.writeStream(t, fmt.Sprintf("%d/f", index), "", "1", "60")
+		s.writeStream(t, fmt.Sprintf("%d::f", index), "", "1", "60")
 	}
 	for _, coordinator := range s.cluster.Processes(localcluster.RoleCoordinator) { // This prevents a takeover.
 		require.NoError(t, s.cluster.Kill(coordinator.Name))
 	}
 	require.NoError(t, s.cluster.Kill(localcluster.NodeName(1)))
+	t.Run("KeyedStreamsNeedOnlyTheirRanges", func(t *testing.T) {
+		var ids []series.StreamID
+		for index := range streamCount {
+			if id := series.IDFromName(fmt.Sprintf("%d::f", index)); s.client.OwnerOf(id).Node == localcluster.NodeName(0) {
+				ids = append(ids, id)
+			}
+		}
+		require.NotEmpty(t, ids)
+		for _, selected := range [][]series.StreamID{ids[:1], slices.Repeat(ids, 64)} {
+			windows, err := s.client.WindowsMany(t.Context(), selected, series.AllTime, time.Second)
+			require.NoError(t, err)
+			require.Len(t, windows[0], 1)
+		}
+	})
 	for index := range streamCount {
 		name := fmt.Sprintf("%d/f", index)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
