@@ -23,7 +23,7 @@ type nodeCommand struct {
 	FlushInterval     time.Duration `default:"5m" help:"The age of the oldest unflushed write at which a flush is due."`
 	BufferLimit       byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts a little above half of it, and writes are refused at the limit."`
 	FlushQuotaPercent int           `default:"50" help:"The use of the journal quota, from 50 to 100 percent, below which it causes no flush."`
-	CacheSize         byteSize      `default:"64MiB" help:"The memory for cached tree nodes."`
+	CacheSize         byteSize      `default:"128MiB" help:"The memory for cached tree nodes and leaves."`
 	influxFlags
 }
 

@@ -10,5 +10,10 @@ func WithHighPriority(ctx context.Context) context.Context {
 	return context.WithValue(ctx, highPriorityKey{}, true)
 }
 
-// IsHighPriority reports whether ctx derives from WithHighPriority.
+// WithNormalPriority reverses WithHighPriority, for so many reads that further requests would only delay them.
+func WithNormalPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, highPriorityKey{}, nil)
+}
+
+// IsHighPriority reports whether WithHighPriority applies to ctx.
 func IsHighPriority(ctx context.Context) bool { return ctx.Value(highPriorityKey{}) != nil }

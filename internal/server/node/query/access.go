@@ -15,7 +15,10 @@ func predictAccess(request *pb.QueryRequest, pageBytes int) treeread.Access {
 		}
 		return treeread.Access{Kind: treeread.AccessPoints, MaxCount: 1 + pageBytes/pointBytes}
 	case *pb.QueryRequest_Windows_:
-		return treeread.Access{Kind: treeread.AccessWindows, MaxCount: 1 + pageBytes/windowBytes, Width: kind.Windows.GetWidth()}
+		return treeread.Access{
+			Kind: treeread.AccessWindows, MaxCount: 1 + pageBytes/windowBytes,
+			Width: kind.Windows.GetWidth(), NeedsMetadata: !kind.Windows.GetUsesArithmeticMeans(),
+		}
 	case *pb.QueryRequest_Excursions_:
 		return treeread.Access{Kind: treeread.AccessExcursions, Threshold: kind.Excursions.ToSeries()}
 	case *pb.QueryRequest_Completeness_:

@@ -6,15 +6,18 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
 
 // The limits of ReadMany. A request costs a node as much CPU time as several maxSharedGapBytes.
 const (
 	maxManyReadBytes = 2 << 20
-	maxManyRequests  = 1024
+	maxManyRequests  = 512
+	// A call with at most maxUnqueuedRequests does not wait behind the others.
+	maxUnqueuedRequests = 4
 	// A request in progress counts as at least minRequestBytes of responseBytes.
-	minRequestBytes = 64 << 10
+	minRequestBytes = 384 << 10
 )
 
 // responseBytes bounds the memory of the responses that the calls of ReadMany in this process await or hold.
@@ -27,19 +30,21 @@ func (s *Source) ReadMany(ctx context.Context, blobs []*Pointer, consume func(in
 		return nil
 	}
 	admission.Release(ctx)
-	group, groupContext := s.Executor.NewGroupWithContext(admission.WithoutTask(ctx))
-	group.SetLimit(maxManyRequests)
 	requests, class := planRequests(blobs, maxSharedGapBytes, maxManyReadBytes), admission.Query
 	if len(requests) > DefaultConcurrentReads {
-		class = admission.Bulk
+		class, ctx = admission.Bulk, objectstore.WithNormalPriority(ctx)
 	}
+	group, groupContext := s.Executor.NewGroupWithContext(admission.WithoutTask(ctx))
+	group.SetLimit(maxManyRequests)
 	for _, request := range requests {
 		group.Go(func() error {
-			sizeBytes := min(max(int64(request.Length), minRequestBytes), maxManyReadBytes)
-			if err := responseBytes.Acquire(groupContext, sizeBytes); err != nil {
-				return err
+			if len(requests) > maxUnqueuedRequests {
+				sizeBytes := min(max(int64(request.Length), minRequestBytes), maxManyReadBytes)
+				if err := responseBytes.Acquire(groupContext, sizeBytes); err != nil {
+					return err
+				}
+				defer responseBytes.Release(sizeBytes)
 			}
-			defer responseBytes.Release(sizeBytes)
 			data, err := s.ReadRange(groupContext, &request.Pointer)
 			if series.HasCode(err, series.CodeDataLoss) {
 				return nil

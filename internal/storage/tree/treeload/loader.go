@@ -61,6 +61,9 @@ func (l *Loader) findCached(target *treeformat.Entry) (result Content, found boo
 			return Content{Children: value}, true
 		case []byte: // See LoadMany.
 			children, err := treeformat.ParseNode(value, target.Height)
+			if err == nil && !l.SkipsCache {
+				l.Store.PutCached(target.Pointer, CacheItem{children, treeformat.MeasureEntries(children)})
+			}
 			return Content{Children: children}, err == nil
 		}
 	}

@@ -2,8 +2,10 @@ package treeload
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
@@ -56,9 +58,10 @@ func (l *EntryLoad) setCachedContent(value any) bool {
 	return l.Block != nil || l.Children != nil
 }
 
-// PreloadCatalogs adds the catalogs of roots to the cache. It reads their second copies, between which no nodes lie.
-func (l *Loader) PreloadCatalogs(roots []*treeformat.RangeRoot) error {
-	return preloadParsed(l, roots, treeformat.ParseCatalogBlob, func(root *treeformat.RangeRoot) (key, source *treeformat.Pointer) {
+// LoadCatalogs returns the catalog of each of roots, or nil for a damaged one. Of several, it
+// reads the second copies, between which no nodes lie.
+func (l *Loader) LoadCatalogs(roots []*treeformat.RangeRoot) ([]*treeformat.CatalogBlob, error) {
+	return loadManyParsed(l, roots, treeformat.ParseCatalogBlob, func(root *treeformat.RangeRoot) (key, source *treeformat.Pointer) {
 		if root.CatalogCopy.IsStored() && len(roots) > 1 {
 			return &root.Catalog, &root.CatalogCopy
 		}
@@ -66,49 +69,67 @@ func (l *Loader) PreloadCatalogs(roots []*treeformat.RangeRoot) error {
 	})
 }
 
-// PreloadMetadata adds the metadata lists of roots to the cache.
-func (l *Loader) PreloadMetadata(roots []*treeformat.RangeRoot) error {
-	return preloadParsed(l, roots, treeformat.ParseMetadata, func(root *treeformat.RangeRoot) (key, source *treeformat.Pointer) {
+// LoadMetadataLists returns the metadata list of each of roots, or nil for a damaged one.
+func (l *Loader) LoadMetadataLists(roots []*treeformat.RangeRoot) ([]*[]series.Stream, error) {
+	return loadManyParsed(l, roots, treeformat.ParseMetadata, func(root *treeformat.RangeRoot) (key, source *treeformat.Pointer) {
 		return &root.Metadata, &root.Metadata
 	})
 }
 
-// preloadParsed omits what is damaged. It waits for the blobs that a concurrent call is reading, instead of reading them too.
-func preloadParsed[Value any](l *Loader, roots []*treeformat.RangeRoot, parse func([]byte) (Value, int, error),
+// runningRead is a value of Storage.RunningReads.
+type runningRead struct {
+	isFinished chan struct{}
+	value      any // It is nil after a failure.
+}
+
+// loadManyParsed is LoadParsed with shared requests. It waits for the blobs that a concurrent call is reading, instead
+// of reading them too, and returns nil for those if that call fails.
+func loadManyParsed[Value any](l *Loader, roots []*treeformat.RangeRoot, parse func([]byte) (Value, int, error),
 	locate func(*treeformat.RangeRoot) (key, source *treeformat.Pointer),
-) error {
-	if l.Store.Cache == nil {
-		return nil
-	}
+) ([]*Value, error) {
+	values, reads, isFinished := make([]*Value, len(roots)), make([]*runningRead, len(roots)), make(chan struct{})
+	var ownReads []*runningRead
 	var keys, sources []*treeformat.Pointer
-	var concurrentReads []chan struct{}
-	isFinished := make(chan struct{})
-	for _, root := range roots {
+	for index, root := range roots {
 		key, source := locate(root)
-		if _, isCached := GetCached[Value](l.Store, key); isCached || !key.IsStored() {
+		if value, isCached := GetCached[Value](l.Store, key); isCached || !key.IsStored() {
+			values[index] = &value
 			continue
 		}
-		if other, isRunning := l.Store.RunningReads.LoadOrStore(*key, isFinished); isRunning {
-			concurrentReads = append(concurrentReads, other.(chan struct{}))
-		} else {
-			keys, sources = append(keys, key), append(sources, source)
+		reads[index] = &runningRead{isFinished: isFinished}
+		if l.Store.RunningReads != nil {
+			if other, isRunning := l.Store.RunningReads.LoadOrStore(*key, reads[index]); isRunning {
+				reads[index] = other.(*runningRead)
+				continue
+			}
 		}
+		ownReads, keys, sources = append(ownReads, reads[index]), append(keys, key), append(sources, source)
 	}
 	err := l.Store.Blobs.ReadMany(l.Ctx, sources, func(index int, data []byte) {
 		if value, sizeBytes, err := parse(data); err == nil {
+			ownReads[index].value = &value
 			l.Store.PutCached(*keys[index], CacheItem{value, sizeBytes})
 		}
 	})
-	for _, key := range keys {
-		l.Store.RunningReads.Delete(*key)
+	for index := 0; index < len(keys) && l.Store.RunningReads != nil; index++ {
+		l.Store.RunningReads.Delete(*keys[index])
 	}
 	close(isFinished)
-	for index := 0; index < len(concurrentReads) && err == nil; index++ {
-		admission.WaitForIO(l.Ctx, func() {
-			select {
-			case <-concurrentReads[index]:
-			case <-l.Ctx.Done():
-				err = l.Ctx.Err()
+	for index, read := range reads {
+		if read != nil && err == nil {
+			if err = read.waitUntilFinished(l.Ctx); err == nil {
+				values[index], _ = read.value.(*Value)
+			}
+		}
+	}
+	return values, err
+}
+
+func (r *runningRead) waitUntilFinished(ctx context.Context) (err error) {
+	if !task.TryReceive(r.isFinished) {
+		admission.WaitForIO(ctx, func() {
+			if !task.System.Wait(ctx, r.isFinished) {
+				err = ctx.Err()
 			}
 		})
 	}

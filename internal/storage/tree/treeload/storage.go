@@ -27,7 +27,7 @@ type Storage struct {
 	Blobs blobio.Source
 	// Cache is nil if the Executor is serial.
 	Cache *otter.Cache[treeformat.Pointer, CacheItem]
-	// RunningReads maps the pointer of a blob that is being preloaded to a channel, which is closed afterwards. It is nil without Cache.
+	// RunningReads has the catalogs and metadata lists that queries are reading, by their pointers. It is nil without Cache.
 	RunningReads *sync.Map
 	Shape        treeformat.Shape
 	Scheduler    task.Scheduler

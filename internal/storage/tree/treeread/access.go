@@ -34,6 +34,8 @@ type Access struct {
 	Direction series.Direction
 	// IgnoresValue selects FindNearestTime for AccessNearest.
 	IgnoresValue bool
+	// NeedsMetadata reports that some queries of another kind than AccessMetadata call Reader.Stream.
+	NeedsMetadata bool
 }
 
 // readsTrees is false for the arguments that a method refuses too.

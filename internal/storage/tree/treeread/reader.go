@@ -3,7 +3,6 @@
 package treeread
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -36,10 +35,10 @@ type RangeState struct {
 // concurrent use. Missing or corrupt data is an error with series.CodeDataLoss.
 // A query stops at the first error of its emit function, and returns that error.
 type Reader struct {
-	Store *StreamStore
-	ID    series.StreamID
-	root  *treeformat.RangeRoot
-	Tops  []treeformat.Entry
+	Store  *StreamStore
+	ID     series.StreamID
+	stored *storedRange
+	Tops   []treeformat.Entry
 	// LatestPoint describes the last point of Tops.
 	LatestPoint treeformat.LatestPoint
 	// prefetched replaces Tops where it covers a query.
@@ -47,7 +46,7 @@ type Reader struct {
 	Changes    *Overlay
 	// scanPoints is the read-ahead of Raw and RawBlocks, or 0 for the largest.
 	scanPoints uint64
-	// pending, if not nil, replaces root, tops and changes.
+	// pending, if not nil, replaces stored, tops and changes.
 	pending *pendingStream
 	// conflicts is set by WatchConflicts.
 	conflicts *conflictWatch
@@ -63,23 +62,29 @@ func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id serie
 	return s.openStream(ctx, state, id, &storedRange{root: root}, frontier{})
 }
 
-// storedRange is a parsed root. The readers of its streams share it.
+// storedRange is a parsed root, and those of its blobs that are loaded. The readers of its streams share it.
 type storedRange struct {
-	root       treeformat.RangeRoot
-	isExamined bool
-	// catalog is valid if hasCatalog is set.
-	catalog    treeformat.Catalog
-	hasCatalog bool
+	root     treeformat.RangeRoot
+	catalog  *treeformat.CatalogBlob
+	metadata *[]series.Stream
 }
 
-// loadCatalog takes the catalog from the cache, if the store has one. openStream reports the failure of a read, where that matters.
-func (r *storedRange) loadCatalog(loader *treeload.Loader) {
-	if r.isExamined = true; loader.Store.Cache == nil {
-		catalog, err := loader.LoadCatalog(&r.root)
-		r.catalog, r.hasCatalog = catalog, err == nil
-	} else {
-		blob, isCached := treeload.GetCached[treeformat.CatalogBlob](loader.Store, &r.root.Catalog)
-		r.catalog, r.hasCatalog = blob.Streams, isCached
+func (r *storedRange) loadCatalog(loader *treeload.Loader) (treeformat.Catalog, error) {
+	if r.catalog != nil {
+		return r.catalog.Streams, nil
+	}
+	return loader.LoadCatalog(&r.root)
+}
+
+// loadMetadata accepts nil for an empty range.
+func (r *storedRange) loadMetadata(loader *treeload.Loader) ([]series.Stream, error) {
+	switch {
+	case r == nil:
+		return nil, nil
+	case r.metadata != nil:
+		return *r.metadata, nil
+	default:
+		return loader.LoadMetadata(&r.root)
 	}
 }
 
@@ -98,13 +103,11 @@ func (s *StreamStore) openStream(ctx context.Context, state RangeState, id serie
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{Store: s, ID: id, root: &stored.root, Changes: NewOverlay(deltas)}
+	reader := &Reader{Store: s, ID: id, stored: stored, Changes: NewOverlay(deltas)}
 	if !reader.Changes.DeletesStream {
-		streams := stored.catalog
-		if !stored.hasCatalog {
-			if streams, err = s.NewLoader(ctx).LoadCatalog(&stored.root); err != nil {
-				return nil, err
-			}
+		streams, err := stored.loadCatalog(s.NewLoader(ctx))
+		if err != nil {
+			return nil, err
 		}
 		if listed := streams.FindStream(id); listed != nil {
 			reader.Tops, reader.LatestPoint, reader.prefetched = listed.Tops, listed.Latest, prefetched
@@ -178,7 +181,7 @@ func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
 	if r.pending != nil {
 		return r.pending.readMetadata(ctx)
 	}
-	stored, err := r.Store.NewLoader(ctx).LoadMetadata(cmp.Or(r.root, new(treeformat.RangeRoot)))
+	stored, err := r.stored.loadMetadata(r.Store.NewLoader(ctx))
 	if err != nil {
 		return series.Stream{}, err
 	}

@@ -75,13 +75,14 @@ func (s *StreamStore) PreloadMetadata(ctx context.Context, states []RangeState) 
 			roots = append(roots, &root)
 		}
 	}
-	return s.NewLoader(ctx).PreloadMetadata(roots)
+	_, err := s.NewLoader(ctx).LoadMetadataLists(roots)
+	return err
 }
 
 // openStreams returns the streams in the order in which a flush writes them.
 func (t *traversal) openStreams(ctx context.Context) ([]traversedStream, error) {
 	streams, ranges := make([]traversedStream, len(t.targets)), map[string]*storedRange{}
-	var roots []*treeformat.RangeRoot
+	var distinctRanges []*storedRange
 	for index := range t.targets {
 		encodedRoot := t.targets[index].State.Root
 		stored := ranges[string(encodedRoot)]
@@ -91,34 +92,44 @@ func (t *traversal) openStreams(ctx context.Context) ([]traversedStream, error) 
 			if stored.root, err = treeformat.ParseRoot(encodedRoot); err != nil {
 				return nil, err
 			}
-			ranges[string(encodedRoot)], roots = stored, append(roots, &stored.root)
+			ranges[string(encodedRoot)], distinctRanges = stored, append(distinctRanges, stored)
 		}
 		streams[index] = traversedStream{index: index, stored: stored, isFinished: true}
 	}
-	loader := t.store.NewLoader(ctx)
-	err := loader.PreloadCatalogs(roots)
-	if err == nil && t.access.Kind == AccessMetadata {
-		err = loader.PreloadMetadata(roots)
-	}
-	if err != nil {
+	if err := t.loadRangeBlobs(t.store.NewLoader(ctx), distinctRanges); err != nil {
 		return nil, err
-	}
-	for index := range streams {
-		if stored := streams[index].stored; !stored.isExamined {
-			stored.loadCatalog(loader)
-		}
 	}
 	if len(streams) < minSharedTargets || !t.access.readsTrees() {
 		return streams, nil
 	}
 	for index := range streams {
 		target, stream := &t.targets[index], &streams[index]
-		if listed := stream.stored.catalog.FindStream(target.ID); listed != nil && !t.hasLatestPoint(target, listed) {
+		if stream.stored.catalog == nil {
+			continue
+		}
+		if listed := stream.stored.catalog.Streams.FindStream(target.ID); listed != nil && !t.hasLatestPoint(target, listed) {
 			stream.frontier, stream.isFinished = newFrontier(listed.Tops, t.access.getInterval(target)), false
 		}
 	}
 	slices.SortStableFunc(streams, func(a, b traversedStream) int { return cmp.Compare(a.stored.root.RangeIndex, b.stored.root.RangeIndex) })
 	return streams, nil
+}
+
+// loadRangeBlobs omits what is damaged. A reader then tries the second copy, or reports the damage.
+func (t *traversal) loadRangeBlobs(loader *treeload.Loader, ranges []*storedRange) error {
+	roots := make([]*treeformat.RangeRoot, len(ranges))
+	for index, stored := range ranges {
+		roots[index] = &stored.root
+	}
+	catalogs, err := loader.LoadCatalogs(roots)
+	lists := make([]*[]series.Stream, len(ranges))
+	if err == nil && (t.access.Kind == AccessMetadata || t.access.NeedsMetadata && len(t.targets) >= minSharedTargets) {
+		lists, err = loader.LoadMetadataLists(roots)
+	}
+	for index, stored := range ranges {
+		stored.catalog, stored.metadata = catalogs[index], lists[index]
+	}
+	return err
 }
 
 // hasLatestPoint predicts that the catalog or the buffer answers a search for the last point.
