@@ -1503,7 +1503,8 @@ type QueryRequest_Windows struct {
 	Width int64                  `protobuf:"varint,1,opt,name=width,proto3" json:"width,omitempty"` // Nanoseconds.
 	// Without this, a window of angles that spans more than half a turn has the circular
 	// mean and stddev. They are NaN if such windows have too many points to read.
-	UsesArithmeticMeans bool `protobuf:"varint,2,opt,name=uses_arithmetic_means,json=usesArithmeticMeans,proto3" json:"uses_arithmetic_means,omitempty"`
+	UsesArithmeticMeans bool                       `protobuf:"varint,2,opt,name=uses_arithmetic_means,json=usesArithmeticMeans,proto3" json:"uses_arithmetic_means,omitempty"`
+	EstimatedBand       *QueryRequest_Windows_Band `protobuf:"bytes,3,opt,name=estimated_band,json=estimatedBand,proto3" json:"estimated_band,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1550,6 +1551,13 @@ func (x *QueryRequest_Windows) GetUsesArithmeticMeans() bool {
 		return x.UsesArithmeticMeans
 	}
 	return false
+}
+
+func (x *QueryRequest_Windows) GetEstimatedBand() *QueryRequest_Windows_Band {
+	if x != nil {
+		return x.EstimatedBand
+	}
+	return nil
 }
 
 // The point next to a time, as one Chunk. It ignores the interval.
@@ -1828,6 +1836,61 @@ func (x *QueryRequest_Changes) GetSince() uint64 {
 	return 0
 }
 
+// If set, stored points that cross a bound of the interval need not be read if all of their values are within it.
+// The count of their window is then a positive lower bound, and its other statistics can include values of this band
+// from outside the interval.
+type QueryRequest_Windows_Band struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Min           float64                `protobuf:"fixed64,1,opt,name=min,proto3" json:"min,omitempty"`
+	Max           float64                `protobuf:"fixed64,2,opt,name=max,proto3" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryRequest_Windows_Band) Reset() {
+	*x = QueryRequest_Windows_Band{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryRequest_Windows_Band) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryRequest_Windows_Band) ProtoMessage() {}
+
+func (x *QueryRequest_Windows_Band) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryRequest_Windows_Band.ProtoReflect.Descriptor instead.
+func (*QueryRequest_Windows_Band) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 2, 0}
+}
+
+func (x *QueryRequest_Windows_Band) GetMin() float64 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *QueryRequest_Windows_Band) GetMax() float64 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
+}
+
 type CompletenessReport_Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Interval      *Interval              `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -1838,7 +1901,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[22]
+	mi := &file_phasordb_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1913,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[22]
+	mi := &file_phasordb_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1947,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\x8b\f\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\x87\r\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1908,10 +1971,14 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a>\n" +
 	"\x03Raw\x12%\n" +
 	"\x0eaccepts_blocks\x18\x01 \x01(\bR\racceptsBlocks\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\fR\x03run\x1aS\n" +
+	"\x03run\x18\x02 \x01(\fR\x03run\x1a\xce\x01\n" +
 	"\aWindows\x12\x14\n" +
 	"\x05width\x18\x01 \x01(\x03R\x05width\x122\n" +
-	"\x15uses_arithmetic_means\x18\x02 \x01(\bR\x13usesArithmeticMeans\x1a\xe0\x01\n" +
+	"\x15uses_arithmetic_means\x18\x02 \x01(\bR\x13usesArithmeticMeans\x12M\n" +
+	"\x0eestimated_band\x18\x03 \x01(\v2&.phasordb.v1.QueryRequest.Windows.BandR\restimatedBand\x1a*\n" +
+	"\x04Band\x12\x10\n" +
+	"\x03min\x18\x01 \x01(\x01R\x03min\x12\x10\n" +
+	"\x03max\x18\x02 \x01(\x01R\x03max\x1a\xe0\x01\n" +
 	"\aNearest\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12I\n" +
 	"\tdirection\x18\x02 \x01(\x0e2+.phasordb.v1.QueryRequest.Nearest.DirectionR\tdirection\x12#\n" +
@@ -2062,7 +2129,7 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(QueryRequest_Describe_Subject)(0),  // 1: phasordb.v1.QueryRequest.Describe.Subject
@@ -2089,13 +2156,14 @@ var file_phasordb_v1_query_proto_goTypes = []any{
 	(*QueryRequest_Completeness)(nil),   // 22: phasordb.v1.QueryRequest.Completeness
 	(*QueryRequest_Describe)(nil),       // 23: phasordb.v1.QueryRequest.Describe
 	(*QueryRequest_Changes)(nil),        // 24: phasordb.v1.QueryRequest.Changes
-	(*CompletenessReport_Gap)(nil),      // 25: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 26: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 27: phasordb.v1.Interval
-	(*Stream)(nil),                      // 28: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 29: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 30: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 31: phasordb.v1.ListDeletionsResponse
+	(*QueryRequest_Windows_Band)(nil),   // 25: phasordb.v1.QueryRequest.Windows.Band
+	(*CompletenessReport_Gap)(nil),      // 26: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 27: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 28: phasordb.v1.Interval
+	(*Stream)(nil),                      // 29: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 30: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 31: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 32: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
 	17, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
@@ -2108,41 +2176,42 @@ var file_phasordb_v1_query_proto_depIdxs = []int32{
 	24, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
 	17, // 8: phasordb.v1.DescribeDeclarationsRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
 	6,  // 9: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	27, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	28, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
 	9,  // 11: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
 	10, // 12: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
 	11, // 13: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
 	12, // 14: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	28, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	29, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
 	8,  // 16: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
 	7,  // 17: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
 	2,  // 18: phasordb.v1.Page.status_use:type_name -> phasordb.v1.Page.StatusUse
-	27, // 19: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
-	27, // 20: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
-	25, // 21: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	26, // 22: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	28, // 23: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	28, // 19: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	28, // 20: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
+	26, // 21: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	27, // 22: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	29, // 23: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
 	15, // 24: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
-	28, // 25: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	27, // 26: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	0,  // 27: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	1,  // 28: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
-	27, // 29: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	3,  // 30: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	4,  // 31: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
-	13, // 32: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	16, // 33: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	29, // 34: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	5,  // 35: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	5,  // 36: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
-	14, // 37: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	30, // 38: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	31, // 39: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	35, // [35:40] is the sub-list for method output_type
-	30, // [30:35] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	29, // 25: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	28, // 26: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	25, // 27: phasordb.v1.QueryRequest.Windows.estimated_band:type_name -> phasordb.v1.QueryRequest.Windows.Band
+	0,  // 28: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	1,  // 29: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
+	28, // 30: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	3,  // 31: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	4,  // 32: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
+	13, // 33: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	16, // 34: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	30, // 35: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	5,  // 36: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	5,  // 37: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
+	14, // 38: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	31, // 39: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	32, // 40: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	36, // [36:41] is the sub-list for method output_type
+	31, // [31:36] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -2170,7 +2239,7 @@ func file_phasordb_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

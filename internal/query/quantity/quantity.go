@@ -25,6 +25,7 @@ type Source interface {
 	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]
 	Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error)
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)
+	EstimateWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration, minimum, maximum float64) ([][]series.Window, error)
 	Ends(context.Context, []series.StreamID) ([]int64, error)
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)
 	// ScanExcursions compares the stored values.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -37,7 +38,7 @@ type Search struct {
 	// If MaxCount is not 0, the search of a quantity ends once it has yielded more excursions.
 	MaxCount int
 
-	// totals summarize the first input of each quantity in the interval.
+	// totals summarize the first input of each quantity in the interval. Their counts are lower bounds.
 	totals [][]series.Window
 	// levels are the windows of each first input. They are set only with EstimatesNominals.
 	levels [][]series.Window
@@ -105,6 +106,9 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 		ids[index] = searched.Stream.ID
 	}
 	grid := CoverInterval(s.Interval)
+	if indexesByBand := s.groupByBand(); len(indexesByBand) > 0 {
+		return s.estimateTotals(ctx, ids, indexesByBand)
+	}
 	s.totals, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err != nil || !s.EstimatesNominals {
 		return err
@@ -112,6 +116,48 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	grid = divideInterval(s.Interval)
 	s.levels, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	return err
+}
+
+// groupByBand returns the indexes of the quantities by the least and the greatest stored value that does not match.
+// It returns nil if those are not yet known, or too diverse for one batch each.
+func (s *Search) groupByBand() map[[2]float64][]int {
+	const maxBands = 16
+	indexesByBand := map[[2]float64][]int{}
+	for index, searched := range s.Quantities {
+		threshold, band := s.Threshold, [2]float64{math.Inf(-1), math.Inf(1)}
+		if s.Nominals != nil {
+			threshold.Value *= s.Nominals[index]
+		}
+		if stored, calibration := searched.splitCalibration(); stored != nil {
+			if threshold = calibration.invertThreshold(threshold); threshold.Below {
+				band[0] = threshold.Value
+			} else {
+				band[1] = threshold.Value
+			}
+		}
+		if indexesByBand[band] = append(indexesByBand[band], index); s.EstimatesNominals || len(indexesByBand) > maxBands || math.IsNaN(threshold.Value) {
+			return nil
+		}
+	}
+	return indexesByBand
+}
+
+func (s *Search) estimateTotals(ctx context.Context, ids []series.StreamID, indexesByBand map[[2]float64][]int) error {
+	s.totals = make([][]series.Window, len(ids))
+	grid := CoverInterval(s.Interval)
+	bands := slices.SortedFunc(maps.Keys(indexesByBand), func(a, b [2]float64) int { return slices.Compare(a[:], b[:]) })
+	return s.Reader.Source.GetScheduler().ForEach(ctx, len(bands), len(bands), func(ctx context.Context, bandIndex int) error {
+		band := bands[bandIndex]
+		var selected []series.StreamID
+		for _, index := range indexesByBand[band] {
+			selected = append(selected, ids[index])
+		}
+		totals, err := s.Reader.Source.EstimateWindows(ctx, selected, grid.Interval, grid.Width, band[0], band[1])
+		for position, total := range totals {
+			s.totals[indexesByBand[band][position]] = total
+		}
+		return err
+	})
 }
 
 func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series.Part[SearchResult], error] {

@@ -53,7 +53,8 @@ func (r Reader) CountExcluded(ctx context.Context, quantities []*Quantity, inter
 
 func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, interval series.Interval) (ExcludedCounts, error) {
 	grid := CoverInterval(interval)
-	windows, err := r.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
+	// The word 0 is never excluded. The count of a window matters only if its minimum is, and is then exact.
+	windows, err := r.Source.EstimateWindows(ctx, ids, grid.Interval, grid.Width, 0, 0)
 	if err != nil {
 		return nil, err
 	}

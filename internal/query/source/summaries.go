@@ -24,6 +24,16 @@ func (r Reader) WindowsMany(ctx context.Context, ids []series.StreamID, interval
 	return CollectParts(r.ScanWindows(ctx, ids, interval, width), len(ids))
 }
 
+// EstimateWindows is WindowsMany with arithmetic means, for a caller that looks only for values outside [minimum, maximum].
+// It needs far fewer reads. A count can be any positive lower bound, and values within those limits can be from outside interval.
+func (r Reader) EstimateWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration, minimum, maximum float64,
+) ([][]series.Window, error) {
+	query := r.WithArithmeticMeans().NewWindowQuery(width)
+	query.GetWindows().EstimatedBand = &pb.QueryRequest_Windows_Band{Min: minimum, Max: maximum}
+	getWindows := func(page *pb.Page) ([]series.Window, error) { return page.Windows.ToSeries() }
+	return CollectParts(ConvertPages(r.ScanPages(ctx, query, ids, interval), getWindows), len(ids))
+}
+
 // NewWindowQuery returns the query of ScanWindows.
 func (r Reader) NewWindowQuery(width time.Duration) *pb.QueryRequest {
 	return &pb.QueryRequest{Kind: &pb.QueryRequest_Windows_{Windows: &pb.QueryRequest_Windows{Width: int64(width), UsesArithmeticMeans: r.UsesArithmeticMeans}}}

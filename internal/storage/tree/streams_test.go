@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -63,6 +64,16 @@ func (m halvedMutations) ReadIdentities(context.Context) (map[series.StreamID][]
 	return nil, series.Errorf(series.CodeInvalid, "the test lists no streams")
 }
 
+func checkEstimates(t testing.TB, reader *Reader, all series.Points, interval series.Interval, band *treeread.Band) {
+	actual := collect(t, func(emit func(series.Window) error) error {
+		return reader.WithEstimatedBand(band).Windows(t.Context(), interval, math.MaxInt64, emit)
+	})
+	checkSlices(t, "estimated windows", actual, computeWindows(selectPoints(all, interval), interval.Start, math.MaxInt64), func(a, e series.Window) bool {
+		hasBounds := e.Count == 0 || min(a.Min, band.Min) == min(e.Min, band.Min) && max(a.Max, band.Max) == max(e.Max, band.Max)
+		return hasBounds && a.Start == e.Start && a.NonFinite == e.NonFinite && a.Count <= e.Count && (a.Count > 0) == (e.Count > 0)
+	})
+}
+
 // checkTogether runs every kind of query on the readers of one access, so most predictions are wrong.
 func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 	interval, width := g.pickInterval(), r.store.Shape.SectionWidth*int64(1+g.IntN(3))
@@ -73,6 +84,10 @@ func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 		Kind: treeread.AccessKind(g.IntN(int(treeread.AccessConflicts) + 1)), MaxCount: g.IntN(2) * g.IntN(100), Width: width,
 		Threshold: series.Threshold{Value: float64(g.IntN(21) - 10)}, Rate: 1e9 / float64(g.period),
 		Time: []int64{interval.Start, interval.End, series.EndOfTime}[g.IntN(3)], Direction: series.Direction(g.IntN(3)), IgnoresValue: g.IntN(2) == 0,
+	}
+	band := &treeread.Band{Min: -float64(g.IntN(40)), Max: float64(g.IntN(40))}
+	if g.IntN(2) == 0 {
+		access.EstimatedBand, access.Width = band, math.MaxInt64
 	}
 	state := r.getSnapshot()
 	if g.IntN(4) == 0 {
@@ -89,6 +104,7 @@ func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 		windows := collect(r, func(emit func(series.Window) error) error { return reader.Windows(r.Context(), interval, width, emit) })
 		checkSlices(r, "Windows", windows, computeWindows(selectPoints(all, interval), interval.Start, width), isSameWindow)
 		checkNearest(r, reader, all, series.EndOfTime)
+		checkEstimates(r, reader, all, interval, band)
 		r.checkQueries(g, reader, model, []series.Interval{interval, g.pickInterval()})
 	}
 }

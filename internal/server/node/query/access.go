@@ -6,6 +6,14 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// getEstimatedBand returns nil for exact windows.
+func getEstimatedBand(request *pb.QueryRequest_Windows) *treeread.Band {
+	if band := request.GetEstimatedBand(); band != nil {
+		return &treeread.Band{Min: band.Min, Max: band.Max}
+	}
+	return nil
+}
+
 // predictAccess describes the reads of pageBuilder.build for pages of pageBytes.
 func predictAccess(request *pb.QueryRequest, pageBytes int) treeread.Access {
 	switch kind := request.Kind.(type) {
@@ -17,7 +25,7 @@ func predictAccess(request *pb.QueryRequest, pageBytes int) treeread.Access {
 	case *pb.QueryRequest_Windows_:
 		return treeread.Access{
 			Kind: treeread.AccessWindows, MaxCount: 1 + pageBytes/windowBytes,
-			Width: kind.Windows.GetWidth(), NeedsMetadata: !kind.Windows.GetUsesArithmeticMeans(),
+			Width: kind.Windows.GetWidth(), NeedsMetadata: !kind.Windows.GetUsesArithmeticMeans(), EstimatedBand: getEstimatedBand(kind.Windows),
 		}
 	case *pb.QueryRequest_Excursions_:
 		return treeread.Access{Kind: treeread.AccessExcursions, Threshold: kind.Excursions.ToSeries()}

@@ -159,7 +159,8 @@ func (b *pageBuilder) addBlocks(ctx context.Context) error {
 
 func (b *pageBuilder) addWindows(ctx context.Context, request *pb.QueryRequest_Windows, targetCount int) error {
 	var windows []series.Window
-	err := b.reader.FirstWindows(ctx, b.interval, request.GetWidth(), b.remainingBytes/windowBytes, func(window series.Window) error {
+	reader := b.reader.WithEstimatedBand(getEstimatedBand(request))
+	err := reader.FirstWindows(ctx, b.interval, request.GetWidth(), b.remainingBytes/windowBytes, func(window series.Window) error {
 		err := b.reserve(window.Start, windowBytes)
 		if err == nil {
 			windows = append(windows, window)

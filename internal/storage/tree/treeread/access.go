@@ -32,6 +32,8 @@ type Access struct {
 	Rate      float64
 	Time      int64
 	Direction series.Direction
+	// EstimatedBand is the argument of Reader.WithEstimatedBand.
+	EstimatedBand *Band
 	// IgnoresValue selects FindNearestTime for AccessNearest.
 	IgnoresValue bool
 	// NeedsMetadata reports that some queries of another kind than AccessMetadata call Reader.Stream.
@@ -61,7 +63,8 @@ func (a *Access) getDescent(interval series.Interval) descent {
 	case AccessPoints:
 		rule.readAhead.pointCount = uint64(a.MaxCount)
 	case AccessWindows:
-		rule.acceptsIntact, rule.usesSections = windowGrid{interval.Start, uint64(a.Width)}.fitsInWindow, true
+		grid := windowGrid{interval.Start, uint64(a.Width)}
+		rule.acceptsIntact, rule.acceptsPartial, rule.usesSections = grid.fitsInWindow, a.EstimatedBand.newEstimateTest(interval, grid), true
 		if overflow, span := bits.Mul64(uint64(a.Width), uint64(a.MaxCount)+1); overflow == 0 && a.MaxCount > 0 {
 			rule.readAhead.span = span
 		}

@@ -48,6 +48,8 @@ type Reader struct {
 	scanPoints uint64
 	// pending, if not nil, replaces stored, tops and changes.
 	pending *pendingStream
+	// estimatedBand is set by WithEstimatedBand.
+	estimatedBand *Band
 	// conflicts is set by WatchConflicts.
 	conflicts *conflictWatch
 }

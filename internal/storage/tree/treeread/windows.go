@@ -164,7 +164,7 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		return err
 	}
 	c := r.newCursor(ctx, interval, grid.fitsInWindow)
-	c.Loader.Prefetched, c.usesSections = upperNodes, true
+	c.Loader.Prefetched, c.usesSections, c.acceptsPartial = upperNodes, true, r.estimatedBand.newEstimateTest(interval, grid)
 	querySpan := uint64(interval.End - interval.Start)
 	if overflow, span := bits.Mul64(width, uint64(expectedCount)+1); overflow == 0 {
 		c.readAhead.span = span
@@ -178,8 +178,9 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 	}
 	err := c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
-			err := advanceTo(next.First)
-			total.Extend(&next.Summary)
+			added := clipSummary(next.Summary, interval)
+			err := advanceTo(added.First)
+			total.Extend(&added)
 			return err
 		}
 		for points := next.Points; len(points.Times) > 0; {
