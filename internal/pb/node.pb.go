@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Why a node without a quarantine receives no ranges.
+type PlacementRole int32
+
+const (
+	PlacementRole_PLACEMENT_ROLE_UNSPECIFIED PlacementRole = 0 // It receives them.
+	PlacementRole_PLACEMENT_ROLE_STANDBY     PlacementRole = 1 // Its site is far from a majority of its journal group.
+	PlacementRole_PLACEMENT_ROLE_LATE        PlacementRole = 2 // It owns none, and has been excluded for a long time.
+)
+
+// Enum value maps for PlacementRole.
+var (
+	PlacementRole_name = map[int32]string{
+		0: "PLACEMENT_ROLE_UNSPECIFIED",
+		1: "PLACEMENT_ROLE_STANDBY",
+		2: "PLACEMENT_ROLE_LATE",
+	}
+	PlacementRole_value = map[string]int32{
+		"PLACEMENT_ROLE_UNSPECIFIED": 0,
+		"PLACEMENT_ROLE_STANDBY":     1,
+		"PLACEMENT_ROLE_LATE":        2,
+	}
+)
+
+func (x PlacementRole) Enum() *PlacementRole {
+	p := new(PlacementRole)
+	*p = x
+	return p
+}
+
+func (x PlacementRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlacementRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_phasordb_v1_node_proto_enumTypes[0].Descriptor()
+}
+
+func (PlacementRole) Type() protoreflect.EnumType {
+	return &file_phasordb_v1_node_proto_enumTypes[0]
+}
+
+func (x PlacementRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlacementRole.Descriptor instead.
+func (PlacementRole) EnumDescriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{0}
+}
+
 type WatchRoutesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: the xxhash64 of the epochs that the client has, as one little-endian uint64 for each
@@ -338,7 +388,11 @@ func (x *ListFormerNamesResponse) GetMisleadingFingerprints() []uint64 {
 }
 
 type GetNodeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the leading coordinator sets it. The node repeats it in its status.
+	Role *PlacementRole `protobuf:"varint,1,opt,name=role,proto3,enum=phasordb.v1.PlacementRole,oneof" json:"role,omitempty"`
+	// Unless it is empty, the call fails if the node does not reach a majority of this journal group.
+	RequiredGroup string `protobuf:"bytes,2,opt,name=required_group,json=requiredGroup,proto3" json:"required_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +425,20 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetNodeStatusRequest) GetRole() PlacementRole {
+	if x != nil && x.Role != nil {
+		return *x.Role
+	}
+	return PlacementRole_PLACEMENT_ROLE_UNSPECIFIED
+}
+
+func (x *GetNodeStatusRequest) GetRequiredGroup() string {
+	if x != nil {
+		return x.RequiredGroup
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -425,9 +493,13 @@ type NodeStatus struct {
 	IsExpiryLate         bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                         // A retention is set, and the expiry clock is over a day behind the wall clocks.
 	UnmigratedRangeCount uint32               `protobuf:"varint,57,opt,name=unmigrated_range_count,json=unmigratedRangeCount,proto3" json:"unmigrated_range_count,omitempty"` // Its ranges whose catalog or metadata list still has one copy.
 	CheckpointError      string               `protobuf:"bytes,58,opt,name=checkpoint_error,json=checkpointError,proto3" json:"checkpoint_error,omitempty"`                   // It is empty unless the node's checkpoints keep failing.
-	SpilledRangeCount    uint32               `protobuf:"varint,64,opt,name=spilled_range_count,json=spilledRangeCount,proto3" json:"spilled_range_count,omitempty"`          // Its ranges without a pending slice that must replay writes from its own journal.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Role                 PlacementRole        `protobuf:"varint,80,opt,name=role,proto3,enum=phasordb.v1.PlacementRole" json:"role,omitempty"`
+	// The range that has write buffers for the most streams, and their count.
+	WidestRange            uint32 `protobuf:"varint,81,opt,name=widest_range,json=widestRange,proto3" json:"widest_range,omitempty"`
+	WidestRangeStreamCount uint32 `protobuf:"varint,82,opt,name=widest_range_stream_count,json=widestRangeStreamCount,proto3" json:"widest_range_stream_count,omitempty"`
+	SpilledRangeCount      uint32 `protobuf:"varint,64,opt,name=spilled_range_count,json=spilledRangeCount,proto3" json:"spilled_range_count,omitempty"` // Its ranges without a pending slice that must replay writes from its own journal.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -717,6 +789,27 @@ func (x *NodeStatus) GetCheckpointError() string {
 		return x.CheckpointError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRole() PlacementRole {
+	if x != nil {
+		return x.Role
+	}
+	return PlacementRole_PLACEMENT_ROLE_UNSPECIFIED
+}
+
+func (x *NodeStatus) GetWidestRange() uint32 {
+	if x != nil {
+		return x.WidestRange
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWidestRangeStreamCount() uint32 {
+	if x != nil {
+		return x.WidestRangeStreamCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetSpilledRangeCount() uint32 {
@@ -1121,8 +1214,11 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x17ListFormerNamesResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +
-	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x80\x0e\n" +
+	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\"{\n" +
+	"\x14GetNodeStatusRequest\x123\n" +
+	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
+	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +
+	"\x05_role\"\x8e\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1165,6 +1261,9 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLate\x124\n" +
 	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCount\x12)\n" +
 	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointError\x12.\n" +
+	"\x04role\x18P \x01(\x0e2\x1a.phasordb.v1.PlacementRoleR\x04role\x12!\n" +
+	"\fwidest_range\x18Q \x01(\rR\vwidestRange\x129\n" +
+	"\x19widest_range_stream_count\x18R \x01(\rR\x16widestRangeStreamCount\x12.\n" +
 	"\x13spilled_range_count\x18@ \x01(\rR\x11spilledRangeCountB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x84\x01\n" +
@@ -1185,7 +1284,11 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12ChangeGroupRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\"\x15\n" +
-	"\x13ChangeGroupResponse2\\\n" +
+	"\x13ChangeGroupResponse*d\n" +
+	"\rPlacementRole\x12\x1e\n" +
+	"\x1aPLACEMENT_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16PLACEMENT_ROLE_STANDBY\x10\x01\x12\x17\n" +
+	"\x13PLACEMENT_ROLE_LATE\x10\x022\\\n" +
 	"\x0eRoutingService\x12J\n" +
 	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\x90\x03\n" +
 	"\vNodeService\x12K\n" +
@@ -1207,47 +1310,51 @@ func file_phasordb_v1_node_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_node_proto_rawDescData
 }
 
+var file_phasordb_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_phasordb_v1_node_proto_goTypes = []any{
-	(*WatchRoutesRequest)(nil),      // 0: phasordb.v1.WatchRoutesRequest
-	(*RouteUpdate)(nil),             // 1: phasordb.v1.RouteUpdate
-	(*OwnerRoutes)(nil),             // 2: phasordb.v1.OwnerRoutes
-	(*ListFormerNamesRequest)(nil),  // 3: phasordb.v1.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 4: phasordb.v1.ListFormerNamesResponse
-	(*GetNodeStatusRequest)(nil),    // 5: phasordb.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 6: phasordb.v1.NodeStatus
-	(*PendingConfirmation)(nil),     // 7: phasordb.v1.PendingConfirmation
-	(*FlushRequest)(nil),            // 8: phasordb.v1.FlushRequest
-	(*FlushResponse)(nil),           // 9: phasordb.v1.FlushResponse
-	(*HandOffRequest)(nil),          // 10: phasordb.v1.HandOffRequest
-	(*HandOffResponse)(nil),         // 11: phasordb.v1.HandOffResponse
-	(*ChangeGroupRequest)(nil),      // 12: phasordb.v1.ChangeGroupRequest
-	(*ChangeGroupResponse)(nil),     // 13: phasordb.v1.ChangeGroupResponse
-	(*HandOffRequest_Move)(nil),     // 14: phasordb.v1.HandOffRequest.Move
-	(*ProgramVersion)(nil),          // 15: phasordb.v1.ProgramVersion
+	(PlacementRole)(0),              // 0: phasordb.v1.PlacementRole
+	(*WatchRoutesRequest)(nil),      // 1: phasordb.v1.WatchRoutesRequest
+	(*RouteUpdate)(nil),             // 2: phasordb.v1.RouteUpdate
+	(*OwnerRoutes)(nil),             // 3: phasordb.v1.OwnerRoutes
+	(*ListFormerNamesRequest)(nil),  // 4: phasordb.v1.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 5: phasordb.v1.ListFormerNamesResponse
+	(*GetNodeStatusRequest)(nil),    // 6: phasordb.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 7: phasordb.v1.NodeStatus
+	(*PendingConfirmation)(nil),     // 8: phasordb.v1.PendingConfirmation
+	(*FlushRequest)(nil),            // 9: phasordb.v1.FlushRequest
+	(*FlushResponse)(nil),           // 10: phasordb.v1.FlushResponse
+	(*HandOffRequest)(nil),          // 11: phasordb.v1.HandOffRequest
+	(*HandOffResponse)(nil),         // 12: phasordb.v1.HandOffResponse
+	(*ChangeGroupRequest)(nil),      // 13: phasordb.v1.ChangeGroupRequest
+	(*ChangeGroupResponse)(nil),     // 14: phasordb.v1.ChangeGroupResponse
+	(*HandOffRequest_Move)(nil),     // 15: phasordb.v1.HandOffRequest.Move
+	(*ProgramVersion)(nil),          // 16: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
-	2,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	15, // 1: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
-	7,  // 2: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
-	14, // 3: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	0,  // 4: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	5,  // 5: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	8,  // 6: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	10, // 7: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	12, // 8: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	3,  // 9: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
-	1,  // 10: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	6,  // 11: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	9,  // 12: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	11, // 13: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	13, // 14: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	4,  // 15: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	3,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
+	0,  // 1: phasordb.v1.GetNodeStatusRequest.role:type_name -> phasordb.v1.PlacementRole
+	16, // 2: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
+	8,  // 3: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
+	0,  // 4: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
+	15, // 5: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	1,  // 6: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	6,  // 7: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	9,  // 8: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	11, // 9: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	13, // 10: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	4,  // 11: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
+	2,  // 12: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	7,  // 13: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	10, // 14: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	12, // 15: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	14, // 16: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	5,  // 17: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -1256,19 +1363,21 @@ func file_phasordb_v1_node_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_node_proto_msgTypes[5].OneofWrappers = []any{}
 	file_phasordb_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_node_proto_rawDesc), len(file_phasordb_v1_node_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_phasordb_v1_node_proto_goTypes,
 		DependencyIndexes: file_phasordb_v1_node_proto_depIdxs,
+		EnumInfos:         file_phasordb_v1_node_proto_enumTypes,
 		MessageInfos:      file_phasordb_v1_node_proto_msgTypes,
 	}.Build()
 	File_phasordb_v1_node_proto = out.File

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestKnownIssueHandoffToNodeWithoutJournalGroup(t *testing.T) {
+func TestScenarioNoHandoffToNodeWithoutJournalGroup(t *testing.T) {
 	t.Parallel()
 	const check = "no range stays in replay"
 	settings := MakeDefaultSettings()
 	settings.GroupCount, settings.NodeCount = 2, 2
 	script := func(c *Cluster) {
+		c.WaitUntilServing()
 		c.WaitForState("both groups have a node", func(state *cluster.State) bool {
 			open := state.ListOpenJournals()
 			return len(open) == 2 && open[0].Group != open[1].Group
@@ -41,5 +41,5 @@ func TestKnownIssueHandoffToNodeWithoutJournalGroup(t *testing.T) {
 			}
 		}
 	}
-	expectedfailure.RequireIntermittentFailure(t, 10, func(attempt int) error { return findSeedViolation(settings, *firstSeed+uint64(attempt), script) }, check)
+	runSeeds(t, *firstSeed, 10, func(uint64) Scenario { return Scenario{settings, script} }, map[string]int{})
 }

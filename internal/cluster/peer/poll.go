@@ -19,8 +19,16 @@ func PollNodes(
 func PollJournals(
 	ctx context.Context, scheduler task.Scheduler, network Network, journals []*cluster.Journal,
 ) map[cluster.JournalID]*pb.NodeStatus {
+	return PollJournalsWith(ctx, scheduler, network, journals, func(cluster.JournalID) *pb.GetNodeStatusRequest { return &pb.GetNodeStatusRequest{} })
+}
+
+// PollJournalsWith is PollJournals with a request for each node.
+func PollJournalsWith(
+	ctx context.Context, scheduler task.Scheduler, network Network, journals []*cluster.Journal,
+	makeRequest func(cluster.JournalID) *pb.GetNodeStatusRequest,
+) map[cluster.JournalID]*pb.NodeStatus {
 	calls := task.StartCalls(scheduler, len(journals), func(index int) *pb.NodeStatus {
-		status, err := network.Node(journals[index].Address).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+		status, err := network.Node(journals[index].Address).GetNodeStatus(ctx, makeRequest(journals[index].ID))
 		if err != nil {
 			return nil
 		}

@@ -27,6 +27,7 @@ func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journ
 			"node %s cannot reach the config store, so it cannot flush or receive ranges: %s",
 			journal.Node, report.ConfigStoreError)
 	}
+	diagnosePlacement(problems, journal.Node, report)
 	diagnoseFlushes(problems, journal.Node, report)
 	diagnoseGarbageCollection(problems, journal.Node, report)
 	if report.CheckpointError != "" && report.ObjectStoreError == "" && report.FlushError == "" {

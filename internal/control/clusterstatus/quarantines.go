@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -13,6 +14,8 @@ func (o *observation) getRestriction(journal *cluster.Journal, isQuarantined boo
 	switch {
 	case isQuarantined:
 		return series.RestrictionExcluded
+	case o.nodes[journal.ID].GetRole() == pb.PlacementRole_PLACEMENT_ROLE_STANDBY:
+		return series.RestrictionStandby
 	case quarantine.IsRampingUp(o.now) && !quarantine.IsActive(o.now):
 		return series.RestrictionProbation
 	default:

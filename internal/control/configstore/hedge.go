@@ -14,8 +14,8 @@ const (
 	// requestHedgeDelay is several times the latency of a commit, and listHedgeDelay that of a listing of the state.
 	requestHedgeDelay = 20 * time.Millisecond
 	listHedgeDelay    = time.Second
-	// maxHedgedCalls fill requestTimeout.
-	maxHedgedCalls = 16
+	// maxHedgedCalls fill maxRequestTimeout.
+	maxHedgedCalls = 56
 )
 
 var (

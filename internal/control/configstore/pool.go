@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// requestTimeout ends an attempt with all of its hedges.
-	requestTimeout = 5 * time.Second
-	// maxListingTimeout bounds the timeout of a listing, which doubles each time that it expires while etcd answers small reads.
+	// requestTimeout ends the first attempt with all of its hedges. It doubles each time that it expires, because slow disks
+	// would otherwise fail every attempt. The hedges continue meanwhile, so a longer one delays no recovery.
+	requestTimeout    = 5 * time.Second
+	maxRequestTimeout = 4 * requestTimeout
+	// maxListingTimeout bounds the timeout of a listing, which doubles further while etcd answers small reads.
 	maxListingTimeout = 16 * requestTimeout
 	// blockedRequestAge is far above the time of an election.
 	blockedRequestAge      = 2 * time.Second
@@ -101,10 +103,12 @@ func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDel
 			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)
 			warnedAt = p.scheduler.Now()
 		}
-		isListing := hedgeDelay >= listHedgeDelay
-		if isListing && timeout < maxListingTimeout && errors.Is(cause, context.DeadlineExceeded) {
-			if _, err := p.runAttempt(ctx, requestTimeout, requestHedgeDelay, checkQuorum); err == nil {
+		if errors.Is(cause, context.DeadlineExceeded) {
+			isListing := hedgeDelay >= listHedgeDelay
+			if isListing && timeout < maxListingTimeout && p.answersSmallRead(ctx) {
 				timeout, hedgeDelay = 2*timeout, 2*hedgeDelay
+			} else if timeout < maxRequestTimeout {
+				timeout *= 2
 			}
 		}
 		failureCount := attempt
@@ -115,6 +119,11 @@ func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDel
 			return fmt.Errorf("%s: %w (last error: %w)", operation, ctx.Err(), err)
 		}
 	}
+}
+
+func (p *memberPool) answersSmallRead(ctx context.Context) bool {
+	_, err := p.runAttempt(ctx, requestTimeout, requestHedgeDelay, checkQuorum)
+	return err == nil
 }
 
 // runAttempt also returns the cause for which the context of the attempt has ended, or nil.

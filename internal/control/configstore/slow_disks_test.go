@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/memetcd"
 	"github.com/phasordb/phasordb/test/simulation/network"
 	"github.com/phasordb/phasordb/test/simulation/virtual"
@@ -35,5 +34,5 @@ func TestReadThatNeedsSixSecondsCompletes(t *testing.T) {
 	})
 	require.NoError(t, loop.Run())
 	require.NoError(t, openError)
-	expectedfailure.RequireFailure(t, readError, "deadline exceeded")
+	require.NoError(t, readError)
 }

@@ -35,6 +35,7 @@ type Detector struct {
 	groups        map[string]*group
 	statuses      map[cluster.JournalID]protocol.WriterStatus
 	commitLatency peakWindow[time.Duration]
+	roundTrips    cluster.SiteRoundTrips
 	unusable      map[cluster.JournalID]bool
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
@@ -50,15 +51,9 @@ func (d *Detector) Observe(observation Observation) {
 	d.statuses = protocol.ClassifyAllWriters(d.state, observation.Reports)
 	d.commitLatency.add(elapsed, observation.CommitLatency)
 
-	for _, report := range observation.Reports {
-		for _, lag := range report.GetLags() {
-			if n := d.nodesByID[cluster.JournalID(lag.Journal)]; n != nil {
-				n.reported = append(n.reported, lag)
-			}
-		}
-	}
+	d.collectReports(observation.Reports)
 	for _, n := range d.nodes {
-		n.applyReports(elapsed)
+		n.applyReports(elapsed, &d.roundTrips)
 		n.aliveTime += elapsed
 		if d.statuses[n.journal.ID] != protocol.Alive {
 			n.aliveTime = 0
@@ -95,7 +90,7 @@ func (d *Detector) applyState(state *cluster.State) {
 	for _, journal := range state.ListOpenJournals() {
 		n := previousNodes[journal.ID]
 		if n == nil {
-			n = &node{majority: cluster.Majority(len(state.ListVoters(journal)))}
+			n = &node{quorum: cluster.IntersectingQuorum(len(state.ListVoters(journal))), site: journal.Location.GetSite()}
 		}
 		n.journal, n.domain = journal, getDomain(journal)
 		d.nodes = append(d.nodes, n)

@@ -33,15 +33,17 @@ var pathDescriptions = [pathCount]string{
 
 // node holds the measurements of the writer of one open journal.
 type node struct {
-	journal    *cluster.Journal
-	domain     cluster.Location
-	majority   int
+	journal *cluster.Journal
+	domain  cluster.Location
+	site    cluster.Location
+	// quorum is the number of replicas of which every commit needs one.
+	quorum     int
 	rangeCount int
 	// aliveTime is the time for which a majority of the replicas has received from the node without interruption.
 	aliveTime time.Duration
 
 	// reported collects the entries of the replicas' reports during one observation.
-	reported []*pb.WriterLag
+	reported []reportedLag
 	// health is nil if the node or its replicas are of a release without it.
 	health *pb.NodeHealth
 
@@ -58,15 +60,20 @@ type node struct {
 }
 
 // applyReports sets the lags of all paths but peerPath.
-func (n *node) applyReports(elapsed time.Duration) {
-	n.lags[replicaPath] = time.Duration(n.getAttested((*pb.WriterLag).GetCurrent))
-	n.replicaPeak = time.Duration(n.getAttested((*pb.WriterLag).GetPeak))
-	n.overdue = time.Duration(n.getAttested((*pb.WriterLag).GetOverdue))
-	n.bytesPerSecond.add(elapsed, n.getAttested((*pb.WriterLag).GetBytesPerSecond))
-	transferLag := n.getAttested((*pb.WriterLag).GetTransferLag)
+func (n *node) applyReports(elapsed time.Duration, roundTrips *cluster.SiteRoundTrips) {
+	getExcess := func(lag reportedLag, roundTrip int64) int64 {
+		normal, _ := roundTrips.GetNormal(n.site, lag.replicaSite)
+		return max(roundTrip-int64(normal), 0)
+	}
+	n.lags[replicaPath] = time.Duration(n.getAttested(func(lag reportedLag) int64 { return getExcess(lag, lag.Current) }))
+	n.replicaPeak = time.Duration(n.getAttested(func(lag reportedLag) int64 { return getExcess(lag, lag.Peak) }))
+	n.overdue = time.Duration(n.getAttested(reportedLag.GetOverdue))
+	n.bytesPerSecond.add(elapsed, n.getAttested(reportedLag.GetBytesPerSecond))
+	timing := roundTrips.GetTiming(n.site)
+	transferLag := n.getAttested(reportedLag.GetTransferLag) - int64(timing.GetConfigStoreTime())
 	for _, lag := range n.reported {
 		if lag.Health.GetSequence() > n.health.GetSequence() {
-			n.health = lag.Health
+			n.health = subtractNormalLags(lag.Health, timing)
 		}
 	}
 	n.reported = n.reported[:0]
@@ -75,9 +82,9 @@ func (n *node) applyReports(elapsed time.Duration) {
 	n.lags[commitPath] = time.Duration(n.health.GetCommitLag())
 }
 
-// getAttested returns the highest value that a majority of the group reports. A missing report is no evidence.
-func (n *node) getAttested(getValue func(*pb.WriterLag) int64) int64 {
-	if len(n.reported) < n.majority {
+// getAttested returns the highest value that a quorum of the group reports. A missing report is no evidence.
+func (n *node) getAttested(getValue func(reportedLag) int64) int64 {
+	if len(n.reported) < n.quorum {
 		return 0
 	}
 	values := make([]int64, 0, 8)
@@ -85,7 +92,7 @@ func (n *node) getAttested(getValue func(*pb.WriterLag) int64) int64 {
 		values = append(values, getValue(lag))
 	}
 	slices.Sort(values)
-	return values[len(values)-n.majority]
+	return values[len(values)-n.quorum]
 }
 
 // attributePeerLag returns the lag of most of the loops of n. A loop has two ends, so it counts only if n has more

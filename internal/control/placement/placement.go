@@ -14,6 +14,13 @@ import (
 const (
 	// DefaultRangesPerNode sizes a new cluster.
 	DefaultRangesPerNode = 256
+	// NodeCapacity is the rate, in points a second, that placement expects one node to sustain.
+	NodeCapacity = 5_000_000
+	// MaxKeyStreamCount is the number of streams up to which a placement key is supported.
+	MaxKeyStreamCount = 40_000
+	// idleRate is the weight, in points a second, of the ranges of one node if they receive no write.
+	// It spreads an idle cluster by count, and is negligible beside a load that needs balancing.
+	idleRate = 10_000
 	// survivorCount is the largest number of nodes that share the ranges of one node.
 	survivorCount = 12
 	// The limit on the ranges of a node doubles after each such interval in which
@@ -30,6 +37,15 @@ type Planner struct {
 	HasStaleRates bool
 	// Excluded nodes receive no ranges.
 	Excluded map[cluster.JournalID]bool
+	// Standbys receive no ranges either, and rebalancing moves those that they have.
+	Standbys map[cluster.JournalID]bool
+}
+
+func (p Planner) sumRates() (pointsPerSecond float64) {
+	for _, rate := range p.PointsPerSecond {
+		pointsPerSecond += float64(rate)
+	}
+	return pointsPerSecond
 }
 
 // candidate is a node that can receive ranges.
@@ -46,24 +62,20 @@ type plan struct {
 	candidates []*candidate
 }
 
-// newPlan weighs each range half by its existence and half by its rate, so that
-// idle ranges, which may become busy, are spread too.
+// newPlan weighs each range by its rate. The unit is the weight of a range without writes.
 func (p Planner) newPlan(state *cluster.State) *plan {
-	var totalRate float64
-	for _, rate := range p.PointsPerSecond {
-		totalRate += float64(rate)
-	}
 	result := &plan{weights: slices.Repeat([]float64{1}, len(state.Ranges))}
-	for index, rate := range p.PointsPerSecond {
-		// One point a second for each range is added, so that a nearly idle cluster has no hot range.
-		result.weights[index] += float64(rate) / (1 + totalRate/float64(len(state.Ranges)))
-	}
 	byID := map[cluster.JournalID]*candidate{}
-	for _, journal := range state.ListJournals() {
-		if journal.State == cluster.Open && !journal.Draining && !p.Excluded[journal.ID] {
+	open := state.ListOpenJournals()
+	for _, journal := range open {
+		if !journal.Draining && !p.Excluded[journal.ID] && !p.Standbys[journal.ID] {
 			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost()}
 			result.candidates = append(result.candidates, byID[journal.ID])
 		}
+	}
+	idleRangeRate := idleRate * float64(max(len(open), 1)) / float64(len(state.Ranges))
+	for index, rate := range p.PointsPerSecond {
+		result.weights[index] += float64(rate) / idleRangeRate
 	}
 	for _, r := range state.Ranges {
 		if owner := byID[r.Owner]; owner != nil {
@@ -208,6 +220,7 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 	if formerOwners[0] {
 		nodeCount, targetCount = max(nodeCount, len(state.Ranges)/DefaultRangesPerNode), len(state.Journals)
 	}
+	nodeCount = max(nodeCount-len(p.Standbys), 1)
 	doublings := min(int(max(waited, 0)/limitDoublingInterval), 16)
 	isMassFailure := 2*len(orphans) > len(state.Ranges) && 2*len(formerOwners) > nodeCount
 	if !isMassFailure && !formerOwners[0] {

@@ -14,10 +14,13 @@ const (
 	targetDeviation  = 0.05
 )
 
-// Rebalance returns the handoffs that even out the nodes, by source node. It
+// Rebalance returns the handoffs that empty the standbys, or else even out the nodes, by source node. It
 // moves no range that is being replayed.
 func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster.Move {
 	plan := p.newPlan(state)
+	if moves := plan.emptyStandbys(state, p.Standbys); len(moves) > 0 {
+		return moves
+	}
 	if len(plan.candidates) < 2 {
 		return nil
 	}
@@ -27,16 +30,14 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 	if p.HasStaleRates && !slices.ContainsFunc(plan.candidates, isReturning) {
 		return nil
 	}
-	var mean float64
-	for _, c := range plan.candidates {
-		mean += c.weight / float64(len(plan.candidates))
-	}
+	mean := plan.computeAttainableMean()
 	moves := map[cluster.JournalID][]cluster.Move{}
 	sources := slices.Clone(plan.candidates)
 	lastTargets := map[*candidate]*candidate{}
 	for tolerance := triggerDeviation; len(sources) > 0; {
 		heaviest, lightest := slices.MaxFunc(sources, compareWeight), slices.MinFunc(plan.candidates, compareWeight)
-		if heaviest.weight <= mean*(1+tolerance) && lightest.weight >= mean*(1-tolerance) {
+		isBalanced := heaviest.weight <= mean*(1+tolerance) && lightest.weight >= mean*(1-tolerance)
+		if isBalanced || heaviest.weight-lightest.weight <= mean*tolerance {
 			break
 		}
 		position := plan.chooseRange(heaviest, heaviest.weight-lightest.weight)
@@ -57,6 +58,41 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 		tolerance = targetDeviation
 	}
 	return moves
+}
+
+func (p *plan) emptyStandbys(state *cluster.State, standbys map[cluster.JournalID]bool) map[cluster.JournalID][]cluster.Move {
+	if len(standbys) == 0 {
+		return nil
+	}
+	ranges := slices.DeleteFunc(slices.Clone(state.Ranges), func(r *cluster.Range) bool { return !standbys[r.Owner] || len(r.Pending) > 0 })
+	moves := map[cluster.JournalID][]cluster.Move{}
+	for _, move := range p.spreadByOwner(ranges, survivorCount, len(state.Ranges)+1) {
+		source := state.Ranges[move.Range].Owner
+		moves[source] = append(moves[source], move)
+	}
+	return moves
+}
+
+// computeAttainableMean omits each range that outweighs the mean, with one node for it. Such a range is
+// a hot placement key, which cannot be divided, and the other nodes would otherwise never reach the mean.
+func (p *plan) computeAttainableMean() float64 {
+	var total float64
+	var weights []float64
+	for _, c := range p.candidates {
+		total += c.weight
+		for _, r := range c.ranges {
+			weights = append(weights, p.weights[r.Index])
+		}
+	}
+	slices.Sort(weights)
+	nodeCount := float64(len(p.candidates))
+	for _, weight := range slices.Backward(weights) {
+		if weight <= total/nodeCount || nodeCount == 1 {
+			break
+		}
+		total, nodeCount = total-weight, nodeCount-1
+	}
+	return total / nodeCount
 }
 
 // chooseRange returns the position of the range of source whose move reduces

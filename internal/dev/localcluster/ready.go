@@ -88,7 +88,9 @@ func (c *Cluster) waitForObjectStores(ctx context.Context) error {
 	waitContext, cancel := context.WithTimeout(ctx, storeJoinTimeout)
 	defer cancel()
 	if store.Load(waitContext) == nil {
-		_, _ = store.WaitUntil(waitContext, func(state *cluster.State) bool { return len(state.Stores.Select(cluster.StoreSynchronized)) == storeCount })
+		_, _ = store.WaitUntil(waitContext, func(state *cluster.State) bool {
+			return len(state.Stores.Select(cluster.StoreSynchronized)) == storeCount
+		})
 	}
 	return ctx.Err()
 }
@@ -129,10 +131,12 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 		if err != nil {
 			return fmt.Errorf("get status of %s: %w", node.Name, err)
 		}
-		if slices.ContainsFunc(status.PointsPerSecond, func(rate float32) bool { return rate >= 0 }) {
+		if slices.ContainsFunc(status.PointsPerSecond, func(rate float32) bool { return rate > 0 }) {
 			minimum = min(minimum, 1)
 		}
-		rangeCounts[node.Name] = len(status.Ranges)
+		if status.Role != pb.PlacementRole_PLACEMENT_ROLE_STANDBY {
+			rangeCounts[node.Name] = len(status.Ranges)
+		}
 	}
 	for name, count := range rangeCounts {
 		if count < minimum {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -114,10 +115,10 @@ func (m *lagMeter) report(now time.Duration, transferRevision int64) *pb.WriterL
 }
 
 // IsUrgent reports whether the coordinators need a measurement, and the one after it, without delay.
-func IsUrgent(lag *pb.WriterLag) bool {
+func IsUrgent(lag *pb.WriterLag, timing cluster.Timing) bool {
 	longest := max(lag.Current, lag.TransferLag, lag.Health.GetCommitLag(), lag.Health.GetHandoffLag())
 	for _, peer := range lag.Health.GetPeerLags() {
 		longest = max(longest, peer.Lag)
 	}
-	return time.Duration(longest) >= 2*MinLag
+	return time.Duration(longest)-timing.RoundTrip >= 2*MinLag || time.Duration(lag.Overdue) >= 2*MinLag
 }

@@ -166,7 +166,9 @@ func requestHandoff(ctx context.Context, scheduler task.Scheduler, network peer.
 // follows only after this one has rejoined and received its ranges.
 func (b *balancer) changeGroup(ctx context.Context, state *cluster.State, statuses nodeStatuses) {
 	isMovable := func(id cluster.JournalID) bool { return statuses[id] != nil && !statuses[id].IsGroupFixed }
-	isHealthy := func(group string) bool { return b.countHealthyMembers(state, group) == len(state.ListIncludedMembers(group)) }
+	isHealthy := func(group string) bool {
+		return b.countHealthyMembers(state, group) == len(state.ListIncludedMembers(group))
+	}
 	source, target := placement.PlanGroupChange(state, isMovable, isHealthy)
 	if source == nil {
 		source, target = placement.PlanVoterChange(state)

@@ -15,6 +15,8 @@ type measurements struct {
 	detector    *detector
 	ignoresLoad bool
 	latest      atomic.Pointer[placement.Planner]
+	// standbys requires the mutex of detector.
+	standbys placement.StandbySelector
 }
 
 func (m *measurements) getLatest() placement.Planner {
@@ -44,9 +46,13 @@ func (m *measurements) recordStatuses(rangeCount int, statuses nodeStatuses, unh
 	m.latest.Store(&placement.Planner{PointsPerSecond: rates, HasStaleRates: hasStaleRates, Excluded: unhealthy})
 }
 
-// getPlanner also excludes the nodes that the failure detector does.
+// getPlanner also excludes the nodes that the failure detector does, and selects the standbys.
 func (m *measurements) getPlanner() placement.Planner {
 	planner := m.getLatest()
-	m.detector.inspect(func(detector *failure.Detector) { planner.Excluded = detector.FindExcluded(planner.Excluded) })
+	m.detector.inspect(func(detector *failure.Detector) {
+		planner.Excluded = detector.FindExcluded(planner.Excluded)
+		roundTrips := detector.GetQuorumRoundTrips(m.detector.reports)
+		planner.Standbys = m.standbys.SelectStandbys(m.detector.scheduler.Now(), m.detector.store.Snapshot(), planner, roundTrips)
+	})
 	return planner
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -22,6 +23,8 @@ const (
 	// Rebalancing waits until no node has joined for this long, so that nodes
 	// which start together get their ranges in one move.
 	joinSettleTime = time.Second
+	// The status reports a node that has been excluded for minReportedExclusion.
+	minReportedExclusion = 10 * time.Second
 )
 
 // nodeStatuses has no entry for a node that did not respond.
@@ -40,6 +43,8 @@ type monitor struct {
 
 	health placement.HealthMonitor
 	joins  joinTracker
+	// excludedSince has the nodes that are excluded without a quarantine, and own no range.
+	excludedSince map[cluster.JournalID]time.Time
 }
 
 func (m *monitor) run(ctx context.Context) {
@@ -110,5 +115,32 @@ func (m *monitor) updateQuarantines(ctx context.Context) {
 func (m *monitor) pollNodes(ctx context.Context, state *cluster.State) nodeStatuses {
 	ctx, cancel := m.scheduler.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return peer.PollNodes(ctx, m.scheduler, m.network, state)
+	if !m.isLeader() {
+		m.excludedSince = nil
+		return peer.PollNodes(ctx, m.scheduler, m.network, state)
+	}
+	roles := m.findRoles(state)
+	return peer.PollJournalsWith(ctx, m.scheduler, m.network, state.ListOpenJournals(), func(id cluster.JournalID) *pb.GetNodeStatusRequest {
+		return &pb.GetNodeStatusRequest{Role: new(roles[id])}
+	})
+}
+
+// findRoles returns the reason for which each node receives no ranges, unless the state shows it.
+func (m *monitor) findRoles(state *cluster.State) map[cluster.JournalID]pb.PlacementRole {
+	now, planner := m.scheduler.Now(), m.measurements.getPlanner()
+	quarantined := failure.FindQuarantined(now, state)
+	roles, excludedSince := map[cluster.JournalID]pb.PlacementRole{}, map[cluster.JournalID]time.Time{}
+	for id := range planner.Standbys {
+		roles[id] = pb.PlacementRole_PLACEMENT_ROLE_STANDBY
+	}
+	for id, isExcluded := range planner.Excluded {
+		if isExcluded && !quarantined[id] && !state.OwnsRanges(id) {
+			excludedSince[id] = cmp.Or(m.excludedSince[id], now)
+			if now.Sub(excludedSince[id]) >= minReportedExclusion {
+				roles[id] = pb.PlacementRole_PLACEMENT_ROLE_LATE
+			}
+		}
+	}
+	m.excludedSince = excludedSince
+	return roles
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -12,13 +13,20 @@ import (
 	"github.com/phasordb/phasordb/internal/control/failure"
 	"github.com/phasordb/phasordb/internal/control/placement"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-// maxCongestionWait bounds the wait before each handoff, because added nodes may be what ends the congestion.
-const maxCongestionWait = 500 * time.Millisecond
+const (
+	// maxCongestionWait bounds the wait before each batch, because added nodes may be what ends the congestion.
+	maxCongestionWait = 500 * time.Millisecond
+	// The sources of a plan are divided into batchCount batches, so the waits do not grow with the cluster.
+	batchCount = 8
+	// groupCheckTimeout bounds the call with which a target proves that it can replay from another journal group.
+	groupCheckTimeout = time.Second
+)
 
-// rebalancer carries out elective handoffs one at a time, so that they leave the cluster the capacity for a takeover.
+// rebalancer carries out elective handoffs in batches, so that they leave the cluster the capacity for a takeover.
 type rebalancer struct {
 	scheduler  task.Scheduler
 	network    peer.Network
@@ -28,14 +36,17 @@ type rebalancer struct {
 	isRunning  atomic.Bool
 }
 
-// start requires that no plan is running.
+// start requires that no plan is running, and that plan is not empty.
 func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]cluster.Move) {
 	r.isRunning.Store(true)
 	r.scheduler.Go(func() {
 		defer r.isRunning.Store(false)
-		for _, source := range slices.Sorted(maps.Keys(plan)) {
+		for sources := range slices.Chunk(slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount) {
 			r.waitWhileCongested(ctx)
-			r.handOff(ctx, source, plan[source])
+			_ = r.scheduler.ForEach(ctx, len(sources), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
+				r.handOff(ctx, sources[index], plan[sources[index]])
+				return ctx.Err()
+			})
 		}
 	})
 }
@@ -53,11 +64,34 @@ func (r *rebalancer) waitWhileCongested(ctx context.Context) {
 func (r *rebalancer) handOff(ctx context.Context, source cluster.JournalID, moves []cluster.Move) {
 	state, excluded := r.store.Snapshot(), r.getPlanner().Excluded
 	isEligible := func(id cluster.JournalID) bool { return state.IsOpen(id) && !excluded[id] }
-	moves = slices.DeleteFunc(moves, func(move cluster.Move) bool { return !isEligible(move.Target) })
-	if len(moves) == 0 || !isEligible(source) || ctx.Err() != nil {
+	if !isEligible(source) {
+		return
+	}
+	canReceive := map[cluster.JournalID]bool{}
+	moves = slices.DeleteFunc(moves, func(move cluster.Move) bool {
+		if _, isChecked := canReceive[move.Target]; !isChecked {
+			canReceive[move.Target] = isEligible(move.Target) && r.canReplay(ctx, state.Journals[move.Target], state.Journals[source].Group)
+		}
+		return !canReceive[move.Target]
+	})
+	if len(moves) == 0 || ctx.Err() != nil {
 		return
 	}
 	ctx, cancel := r.scheduler.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	requestHandoff(ctx, r.scheduler, r.network, state.Journals[source], moves)
+}
+
+// canReplay reports whether target reaches group. The failure detector covers only its own.
+func (r *rebalancer) canReplay(ctx context.Context, target *cluster.Journal, group string) bool {
+	if target.Group == group {
+		return true
+	}
+	ctx, cancel := r.scheduler.WithTimeout(ctx, groupCheckTimeout)
+	defer cancel()
+	_, err := r.network.Node(target.Address).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{RequiredGroup: group})
+	if err != nil {
+		slog.Warn("omitting a handoff to a node that does not reach the source's journal group", "node", target.Node, "group", group, "error", err)
+	}
+	return err == nil
 }

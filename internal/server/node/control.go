@@ -15,12 +15,19 @@ import (
 )
 
 // GetNodeStatus implements peer.Node.
-func (n *Node) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+func (n *Node) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
 	inc, err := n.getIncarnation()
 	if err != nil {
 		return nil, err
 	}
+	if group := request.GetRequiredGroup(); group != "" {
+		if _, err := n.groups.ReadClocks(ctx, n.configStore.Snapshot(), group); err != nil {
+			return nil, series.Errorf(series.CodeUnavailable, "reach journal group %q: %v", group, err)
+		}
+	}
 	status := inc.getStatus()
+	status.Role = inc.health.UpdateRole(request.Role)
+	status.WidestRange, status.WidestRangeStreamCount = inc.sequencer.FindWidestRange()
 	status.ConfigStoreBlocked = n.configStore.IsBlocked()
 	status.IsGroupFixed = n.config.JournalGroup != ""
 	status.Program = buildinfo.Describe()

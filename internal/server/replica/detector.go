@@ -24,6 +24,7 @@ type detector struct {
 	open        []cluster.JournalID // The open journals of the group in state.
 	report      *pb.WatchWritersResponse
 	typicalRate int64
+	roundTrips  cluster.SiteRoundTrips
 	publishedAt time.Time
 	published   task.Broadcast
 	// syncStartedAt is zero unless a sync is running. longestSync is of those that have ended since publishedAt.
@@ -104,18 +105,23 @@ func (d *detector) watch() (*pb.WatchWritersResponse, <-chan struct{}) {
 }
 
 // update publishes a failure or an urgent measurement at once, and any other report as a heartbeat.
-func (d *detector) update(getState func() *cluster.State, replica cluster.ReplicaID) {
+func (d *detector) update(getState func() *cluster.State, replica cluster.ReplicaID, site cluster.Location) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.scheduler.Now()
 	d.applyState(getState(), replica)
 	report := d.liveness.Report(now, d.open)
-	isUrgent := slices.ContainsFunc(report.Lags, protocol.IsUrgent) || slices.ContainsFunc(d.report.Lags, protocol.IsUrgent)
+	timing := d.roundTrips.GetTiming(site)
+	isLagUrgent := func(lag *pb.WriterLag) bool { return protocol.IsUrgent(lag, timing) }
+	isUrgent := slices.ContainsFunc(report.Lags, isLagUrgent) || slices.ContainsFunc(d.report.Lags, isLagUrgent)
 	if isUrgent || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
 		report.Uptime = int64(now.Sub(d.startedAt))
 		report.SyncLag = int64(d.getSyncLag(now))
 		d.report, d.publishedAt, d.longestSync = report, now, 0
 		d.typicalRate = getTypicalRate(report)
+		for _, lag := range report.Lags {
+			d.roundTrips.Record(now, site, d.state.Journals[cluster.JournalID(lag.Journal)].Location.GetSite(), time.Duration(lag.Current))
+		}
 		d.published.Notify()
 	}
 }
@@ -170,5 +176,5 @@ func (r *Replica) runDetector(ctx context.Context) {
 }
 
 func (r *Replica) reportLiveness() {
-	r.detector.update(r.configStore.Snapshot, r.config.ID)
+	r.detector.update(r.configStore.Snapshot, r.config.ID, r.config.Location.GetSite())
 }

@@ -152,12 +152,20 @@ func (m *Monitor) probeLoops(dueIndex int) {
 	now := m.config.Scheduler.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isAnyLate := slices.ContainsFunc(m.loops[:], func(l loop) bool { return l.forwarder != nil && l.getLag(now) >= protocol.MinLag })
+	isAnyLate := slices.ContainsFunc(m.loops[:], func(l loop) bool {
+		return l.forwarder != nil && l.getLag(now) >= m.getNormalRoundTrip(l.forwarder)+protocol.MinLag
+	})
 	for index := range m.loops {
 		if index == dueIndex || isAnyLate {
 			m.loops[index].sendProbe(now, nil)
 		}
 	}
+}
+
+// getNormalRoundTrip requires the mutex.
+func (m *Monitor) getNormalRoundTrip(forwarder *cluster.Journal) time.Duration {
+	roundTrip, _ := m.roundTrips.GetNormal(m.config.Journal.Location.GetSite(), forwarder.Location.GetSite())
+	return roundTrip
 }
 
 // padLoops divides padding among the loops.
@@ -188,6 +196,7 @@ func (m *Monitor) recordArrival(connectionID uint64) {
 	for index := range m.loops {
 		if l := &m.loops[index]; l.connectionID == connectionID && len(l.sendTimes) > 0 {
 			l.roundTrip = now.Sub(l.sendTimes[0])
+			m.roundTrips.Record(now, m.config.Journal.Location.GetSite(), l.forwarder.Location.GetSite(), l.roundTrip)
 			l.sendTimes = slices.Delete(l.sendTimes, 0, 1)
 			l.failedSince = time.Time{}
 		}

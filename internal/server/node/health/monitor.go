@@ -34,6 +34,8 @@ type Monitor struct {
 	appliedRevision int64
 	handoffStarts   []time.Time
 	loops           [LoopCount]loop
+	roundTrips      cluster.SiteRoundTrips
+	role            pb.PlacementRole
 }
 
 // NewMonitor returns a Monitor without measurements.
@@ -44,6 +46,16 @@ func (m *Monitor) RecordRevision(revision int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.appliedRevision = revision
+}
+
+// UpdateRole records what the leading coordinator has reported, unless role is nil, and returns the last such report.
+func (m *Monitor) UpdateRole(role *pb.PlacementRole) pb.PlacementRole {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if role != nil {
+		m.role = *role
+	}
+	return m.role
 }
 
 // BeginHandoff records that ranges accept no write until finish is called.

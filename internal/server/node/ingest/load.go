@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,35 +13,63 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
-// The rate of a range is the lowest of its last loadWindowCount windows, so
-// that placement follows sustained load and ignores a backfill.
+// The rate of a range is the lowest of its last loadWindowCount windows, so that placement follows sustained
+// load and ignores a backfill. A range that is new or was idle has a provisional rate after a few ticks.
 const (
 	loadTickInterval = time.Second
 	loadWindowTicks  = 10
 	loadWindowCount  = 6
+	// The first ticks with writes are partial, or have the backlog of a takeover.
+	skippedLoadTicks    = 2
+	minProvisionalTicks = 2
 )
 
 // loadMeter measures the write rate of a range.
 type loadMeter struct {
-	pointCount  int
-	windows     [loadWindowCount]float32
-	windowCount int
+	pointCount int
+	// ageTicks counts from the start of the epoch, and activeTicks from the first write after an idle window.
+	ageTicks, activeTicks int
+	// windows has the mean rates of the completed windows since that write.
+	windows []float32
+	// provisionalRate is the mean rate of the running window.
+	provisionalRate float32
 }
 
 // getRate returns points a second, or -1 if the range is too new.
 func (m *loadMeter) getRate() float32 {
-	// The first window is partial.
-	if m.windowCount <= loadWindowCount {
+	switch {
+	case len(m.windows) > 0:
+		return slices.Min(m.windows)
+	case m.activeTicks >= skippedLoadTicks+minProvisionalTicks:
+		return m.provisionalRate
+	case m.activeTicks > 0 || m.ageTicks < skippedLoadTicks+minProvisionalTicks:
 		return -1
+	default:
+		return 0
 	}
-	return slices.Min(m.windows[:])
 }
 
-func (m *loadMeter) closeWindow() {
-	windowSeconds := (loadWindowTicks * loadTickInterval).Seconds()
-	m.windows[m.windowCount%loadWindowCount] = float32(m.pointCount) / float32(windowSeconds)
-	m.windowCount++
-	m.pointCount = 0
+func (m *loadMeter) advance() {
+	m.ageTicks++
+	if m.activeTicks == 0 && m.pointCount == 0 {
+		return
+	}
+	m.activeTicks++
+	measuredTicks := m.activeTicks - skippedLoadTicks
+	if measuredTicks <= 0 {
+		m.pointCount = 0
+		return
+	}
+	windowTicks := (measuredTicks-1)%loadWindowTicks + 1
+	m.provisionalRate = float32(m.pointCount) / float32(float64(windowTicks)*loadTickInterval.Seconds())
+	switch {
+	case windowTicks < loadWindowTicks:
+	case m.pointCount == 0:
+		*m = loadMeter{ageTicks: m.ageTicks}
+	default:
+		m.windows = append(m.windows[max(len(m.windows)-loadWindowCount+1, 0):], m.provisionalRate)
+		m.pointCount = 0
+	}
 }
 
 // RateWindow is the period of the rate that the status shows.
@@ -98,6 +127,19 @@ func (s *Sequencer) GetLoad() Load {
 	return load
 }
 
+// FindWidestRange returns the owned range that has write buffers for the most streams.
+func (s *Sequencer) FindWidestRange() (rangeIndex, streamCount uint32) {
+	s.mutex.Lock()
+	ranges := slices.Collect(maps.Values(s.ranges))
+	s.mutex.Unlock()
+	for _, owned := range ranges {
+		if count := uint32(owned.buffer.CountStreams()); count > streamCount || (count == streamCount && owned.Range < rangeIndex) {
+			rangeIndex, streamCount = owned.Range, count
+		}
+	}
+	return rangeIndex, streamCount
+}
+
 var queueSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 	Name:    "phasordb_node_write_queue_seconds",
 	Help:    "Time from the reading of a write request to its acknowledgement.",
@@ -137,10 +179,7 @@ func (s *Sequencer) advanceLoad() {
 	s.recentRate.addSample(s.config.Scheduler.Now(), s.pointCount)
 	s.volumes.decayVolumes()
 	s.loadTick++
-	if s.loadTick%loadWindowTicks != 0 {
-		return
-	}
 	for _, owned := range s.ranges {
-		owned.load.closeWindow()
+		owned.load.advance()
 	}
 }

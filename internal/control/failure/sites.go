@@ -1,0 +1,83 @@
+package failure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// reportedLag is the entry of one replica's report for one node.
+type reportedLag struct {
+	*pb.WriterLag
+	replicaSite cluster.Location
+}
+
+// collectReports distributes the entries of reports to the nodes, and measures the round trips between the sites.
+func (d *Detector) collectReports(reports map[cluster.ReplicaID]*pb.WatchWritersResponse) {
+	for id, report := range reports {
+		replica := d.state.Replicas[id]
+		if replica == nil {
+			continue
+		}
+		site := replica.Location.GetSite()
+		for _, lag := range report.GetLags() {
+			if n := d.nodesByID[cluster.JournalID(lag.Journal)]; n != nil {
+				d.roundTrips.Record(d.time, n.site, site, time.Duration(lag.Current))
+				n.reported = append(n.reported, reportedLag{lag, site})
+			}
+		}
+	}
+}
+
+// subtractNormalLags returns health without what the distances between the sites explain.
+func subtractNormalLags(health *pb.NodeHealth, timing cluster.Timing) *pb.NodeHealth {
+	if timing == (cluster.Timing{}) {
+		return health
+	}
+	result := &pb.NodeHealth{
+		Sequence: health.Sequence, Revision: health.Revision, IsConfigStoreLate: health.IsConfigStoreLate, PeerCount: health.PeerCount,
+		CommitLag:  max(health.CommitLag-int64(timing.GetCommitTime()), 0),
+		HandoffLag: max(health.HandoffLag-int64(timing.GetHandoffTime()), 0),
+	}
+	if result.CommitLag < int64(protocol.MinLag) {
+		result.CommitLag = 0
+	}
+	for _, peer := range health.PeerLags {
+		if lag := time.Duration(peer.Lag) - timing.GetLoopTime(); lag >= protocol.MinLag {
+			result.PeerLags = append(result.PeerLags, &pb.PeerLag{Journal: peer.Journal, Lag: int64(lag)})
+		}
+	}
+	return result
+}
+
+// GetQuorumRoundTrips returns, for each site with nodes, the normal round trip to the nearest majority of their journal groups.
+// It returns nil while a site has no replica that reports, or a round trip is unknown.
+func (d *Detector) GetQuorumRoundTrips(reports map[cluster.ReplicaID]*pb.WatchWritersResponse) map[cluster.Location]time.Duration {
+	quorumRoundTrips := map[cluster.Location]time.Duration{}
+	for _, n := range d.nodes {
+		var roundTrips []time.Duration
+		isReporting := map[cluster.Location]bool{}
+		for _, replica := range d.state.ListVoters(n.journal) {
+			site := replica.Location.GetSite()
+			roundTrip, isKnown := d.roundTrips.GetNormal(n.site, site)
+			if !isKnown {
+				return nil
+			}
+			roundTrips = append(roundTrips, roundTrip)
+			isReporting[site] = isReporting[site] || reports[replica.ID] != nil
+		}
+		for _, hasReport := range isReporting {
+			if !hasReport {
+				return nil
+			}
+		}
+		if len(roundTrips) > 0 {
+			slices.Sort(roundTrips)
+			quorumRoundTrips[n.site] = max(quorumRoundTrips[n.site], roundTrips[cluster.Majority(len(roundTrips))-1])
+		}
+	}
+	return quorumRoundTrips
+}

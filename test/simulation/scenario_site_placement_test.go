@@ -1,0 +1,98 @@
+//go:build e2e
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// runSiteScript runs script on 12 nodes and six replicas, once the placement has settled.
+func runSiteScript(t *testing.T, sites Sites, script func(*Cluster)) {
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.Sites, settings.GroupSize = sites, 6
+	settings.NodeCount, settings.NodesPerHost = 12, 2
+	settings.RangeCount, settings.StreamCount = 36, 48
+	settings.Node.FlushInterval, settings.Replica.LogFileBytes = 5*time.Second, 16<<10
+	getScenario := func(uint64) Scenario {
+		return Scenario{settings, func(c *Cluster) {
+			c.WaitUntilServing()
+			c.Sleep(8 * time.Second)
+			script(c)
+		}}
+	}
+	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
+}
+
+// countOwnersBySite returns the number of nodes with ranges in each site.
+func (c *Cluster) countOwnersBySite() (counts [3]int) {
+	state := c.GetState()
+	for _, journal := range state.ListOpenJournals() {
+		for site := range counts {
+			if state.OwnsRanges(journal.ID) && journal.Location.GetSite() == cluster.Location(GetSiteName(site)) {
+				counts[site]++
+			}
+		}
+	}
+	return counts
+}
+
+func (c *Cluster) requireOwnersBySite(expected [3]int) {
+	if actual := c.countOwnersBySite(); actual != expected {
+		c.Fail("the nodes of the preferred sites own the ranges", "the sites have %v owners, expected %v", actual, expected)
+	}
+}
+
+func TestScenarioSitePlacement(t *testing.T) {
+	witness := MakeThreeSites(6*ms, 80*ms, 80*ms)
+	witness.WitnessCount = 1
+	for name, test := range map[string]struct {
+		sites     Sites
+		owners    [3]int
+		maxMedian time.Duration
+	}{
+		"one far site":    {MakeThreeSites(6*ms, 36*ms, 40*ms), [3]int{4, 4, 0}, 25 * ms},
+		"2 and 80 ms":     {MakeThreeSites(2*ms, 80*ms, 80*ms), [3]int{4, 4, 0}, 25 * ms},
+		"all sites near":  {MakeThreeSites(2*ms, 2*ms, 2*ms), [3]int{4, 4, 4}, 25 * ms},
+		"all sites far":   {MakeThreeSites(80*ms, 80*ms, 80*ms), [3]int{4, 4, 4}, 220 * ms},
+		"distant witness": {witness, [3]int{6, 6, 0}, 25 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSiteScript(t, test.sites, func(c *Cluster) {
+				start, before := c.Now(), c.GetState()
+				c.Sleep(8 * time.Second)
+				c.requireOwnersBySite(test.owners)
+				median := c.GetWriteLatencyQuantile(start, 0.5)
+				t.Logf("median=%v", median)
+				moved := c.GetState().ListTransferredRanges(before)
+				if sealCount := c.counts["sealed journals"]; median > test.maxMedian || sealCount > 0 || len(moved) > 0 {
+					c.Fail("a healthy cluster is fast and stable", "median=%v seals=%d moves=%d, expected at most %v and none", median, sealCount, len(moved), test.maxMedian)
+				}
+			})
+		})
+	}
+}
+
+func TestScenarioStandbysTakeOver(t *testing.T) {
+	const downtime = 15 * time.Second
+	runSiteScript(t, MakeThreeSites(6*ms, 36*ms, 40*ms), func(c *Cluster) {
+		requireStall := func(fault string, expectedSealCount int, inject func()) {
+			start, sealCountBefore := c.Now(), c.counts["sealed journals"]
+			inject()
+			c.Sleep(5 * time.Second)
+			stall, sealCount := c.GetMaxWriteLatency(start), c.counts["sealed journals"]-sealCountBefore
+			t.Logf("%s: stall=%v", fault, stall)
+			if stall > 600*ms || sealCount != expectedSealCount {
+				c.Fail("a fault costs one takeover", "%s: stall=%v seals=%d, expected at most 600ms and %d", fault, stall, sealCount, expectedSealCount)
+			}
+		}
+		requireStall("site", 4, func() { c.LoseSite(0, downtime) })
+		c.requireOwnersBySite([3]int{0, 4, 4})
+		requireStall("host", 2, func() { c.listNodeHosts()[1].LosePower(5 * time.Second) })
+		c.Sleep(downtime + 15*time.Second)
+		c.requireOwnersBySite([3]int{4, 4, 0})
+	})
+}
