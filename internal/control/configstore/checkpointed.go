@@ -126,7 +126,7 @@ func (s *Store) attemptCheckpoint(
 		err = save(ctx, state)
 	}
 	if err != nil {
-		s.recordFailedAttempt(ctx, marker)
+		s.recordFailedAttempt(ctx, marker, marker.revision)
 		return 0, err
 	}
 	s.checkpointDuration.Store(int64(s.scheduler.Since(startTime)))
@@ -136,6 +136,9 @@ func (s *Store) attemptCheckpoint(
 		return progress.Revision, nil
 	}
 	recorder, err := s.commitAsWriter(ctx, marker, checkpointedKey, progress.RecordRevision, strconv.FormatInt(marker.revision, 10))
+	if errors.Is(err, errMarkerConflict) { // The caller does not repeat it if the other node's revision suffices.
+		s.recordFailedAttempt(ctx, s.writers.takeWriter(), marker.revision)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -143,11 +146,11 @@ func (s *Store) attemptCheckpoint(
 	return marker.revision, nil
 }
 
-// recordFailedAttempt ends the wait of other nodes for the attempt of marker. If it fails, their timeout does.
-func (s *Store) recordFailedAttempt(ctx context.Context, marker writer) {
+// recordFailedAttempt ends the wait of other nodes for the attempt at attemptRevision. If it fails, their timeout does.
+func (s *Store) recordFailedAttempt(ctx context.Context, previous writer, attemptRevision int64) {
 	if ctx.Err() != nil {
-		s.writers.releaseWriter(marker)
-	} else if recorder, err := s.commitAsWriter(ctx, marker, attemptKey, marker.revision, failedAttemptValue); err == nil {
+		s.writers.releaseWriter(previous)
+	} else if recorder, err := s.commitAsWriter(ctx, previous, attemptKey, attemptRevision, failedAttemptValue); err == nil {
 		s.writers.releaseWriter(recorder)
 	}
 }
