@@ -53,7 +53,7 @@ type Verification struct {
 	ObjectCount, StoredBytes, ReachableBytes uint64
 	DamageCount                              uint64
 	Damages                                  []Damage
-	// RepairedObjectCount counts the objects that were missing or damaged in one object store, and were repaired from another.
+	// RepairedObjectCount counts the objects that were repaired from another object store, or from the second copy of their index.
 	RepairedObjectCount uint64
 }
 

@@ -54,7 +54,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			fmt.Printf("%d objects with %s, of which the trees reference %s\n", result.ObjectCount, humanize.IBytes(result.StoredBytes), humanize.IBytes(result.ReachableBytes))
 		}
 		if result.RepairedObjectCount > 0 {
-			fmt.Printf("repaired %d missing or damaged objects from another object store\n", result.RepairedObjectCount)
+			fmt.Printf("repaired %d missing or damaged objects from their other copies\n", result.RepairedObjectCount)
 		}
 		return c.summarizeDamage(result)
 	})

@@ -18,6 +18,10 @@ import (
 
 // invertBit flips a bit of the largest object that pattern matches, at the given fraction of its size.
 func (c *testCluster) invertBit(pattern string, fraction float64) {
+	c.changeLargestObject(pattern, func(data []byte) { data[int(fraction*float64(len(data)-1))] ^= 1 })
+}
+
+func (c *testCluster) changeLargestObject(pattern string, change func(data []byte)) {
 	paths, err := filepath.Glob(filepath.Join(c.objectDirectory, pattern))
 	c.requireNoError(err)
 	var largestPath string
@@ -27,7 +31,7 @@ func (c *testCluster) invertBit(pattern string, fraction float64) {
 			largestPath, largest = path, data
 		}
 	}
-	largest[int(fraction*float64(len(largest)-1))] ^= 1
+	change(largest)
 	temporaryPath := filepath.Join(c.t.TempDir(), "object")
 	c.requireNoError(os.WriteFile(temporaryPath, largest, 0o600))
 	c.requireNoError(os.Rename(temporaryPath, largestPath))

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (c *testCluster) requireDamageReport(expected string, arguments ...string) {
@@ -42,23 +42,23 @@ func TestVerifyCommandNamesDamagedSnapshots(t *testing.T) {
 	c.requireOutput("no damage found", "verify")
 }
 
-func TestDamagedObjectHeaderIsReportedAndBlocksNoBackup(t *testing.T) {
+func TestDamagedObjectHeader(t *testing.T) {
 	c := startCluster(t)
 	c.requireNoError(c.writeRun(t.Context(), c.streams[:1], makeRun(0, 4*runPoints)))
 	c.waitUntilCompact(4 * runPoints)
-	for _, fraction := range []float64{1, 0} {
-		c.invertBit("*/*-0", fraction)
-		c.requireDamageReport("the header or the index of object")
-	}
-	output, err := c.runCommand("backup-data", localcluster.FileURL(t.TempDir()))
+	c.invertBit("*/*-0", 0)
+	c.requireOutput("repaired 1 missing or damaged objects", "verify")
+	output, err := c.runCommand("verify")
 	require.NoError(t, err, output)
+	require.NotContains(t, output, "repaired")
 
-	_, err = c.runCommand("verify", "--range", fmt.Sprint(series.RangeOf(c.ids[0], c.client.RangeCount())), "--drop-damaged")
-	require.NoError(t, err)
-	if output, err = c.runCommand("verify"); err != nil {
-		err = fmt.Errorf("damage remains after the repair: %s: %w", output, err)
-	}
-	expectedfailure.RequireFailure(t, err, "the header or the index of object")
+	c.changeLargestObject("*/*-0", func(data []byte) {
+		data[0] ^= 1
+		data[len(data)-treeformat.ObjectHeaderBytes] ^= 1
+	})
+	c.requireDamageReport("the header or the index of object")
+	output, err = c.runCommand("backup-data", localcluster.FileURL(t.TempDir()))
+	require.NoError(t, err, output)
 }
 
 func TestVerifyCommandPrintsEachPartThatItDrops(t *testing.T) {

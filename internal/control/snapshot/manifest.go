@@ -1,12 +1,10 @@
 package snapshot
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
@@ -54,15 +52,12 @@ func WriteManifest(ctx context.Context, objects objectstore.Store, id series.Sna
 // ReadManifest returns the roots of a snapshot. The error has series.CodeDataLoss if they are missing or corrupt.
 func ReadManifest(ctx context.Context, objects objectstore.Store, id series.SnapshotID) (Roots, error) {
 	name := FormatManifestName(id)
-	isIntact := func(data []byte) bool {
-		return len(data) > wire.ChecksumBytes && bytes.Equal(wire.AppendChecksum(slices.Clip(data[:len(data)-wire.ChecksumBytes]), 0), data)
-	}
 	data, err := objects.ReadAt(ctx, name, 0, manifestHeaderBytes)
 	if err == nil {
-		data, err = objects.ReadAt(objectstore.WithCheck(ctx, isIntact), name, 0, int(binary.LittleEndian.Uint32(data[1:])))
+		data, err = objects.ReadAt(objectstore.WithCheck(ctx, wire.HasChecksum), name, 0, int(binary.LittleEndian.Uint32(data[1:])))
 	}
-	if (err == nil && !isIntact(data)) || errors.Is(err, objectstore.ErrOutOfRange) { // The size in the header can be damaged in only one store.
-		data, err = objectstore.ReadWhole(objectstore.WithCheck(ctx, isIntact), objects, name)
+	if (err == nil && !wire.HasChecksum(data)) || errors.Is(err, objectstore.ErrOutOfRange) { // The size in the header can be damaged in only one store.
+		data, err = objectstore.ReadWhole(objectstore.WithCheck(ctx, wire.HasChecksum), objects, name)
 	}
 	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrOutOfRange) {
 		return nil, series.Errorf(series.CodeDataLoss, "read object %q: %w", name, err)

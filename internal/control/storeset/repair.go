@@ -17,6 +17,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -95,20 +96,23 @@ func (q *repairQueue) performAll(ctx context.Context, scheduler task.Scheduler) 
 	return repairedCount, failure
 }
 
-// perform changes only bytes that are missing or that a check has refuted, so it cannot destroy the only intact copy of a blob.
+// perform takes the whole copy of the source only if that has its checksum. Otherwise it changes only
+// the bytes that are missing or that a check has refuted, so it cannot destroy the only intact copy of a blob.
 func (r *repair) perform(ctx context.Context) (isReplaced bool, _ error) {
 	data, err := objectstore.ReadWhole(ctx, r.target, r.name)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return false, err
 	}
-	if int64(len(data)) < r.minSize {
-		whole, err := objectstore.ReadWhole(ctx, r.source, r.name)
-		if errors.Is(err, objectstore.ErrNotFound) {
-			return false, nil // It was collected meanwhile.
-		}
-		if err != nil || int64(len(whole)) < r.minSize {
-			return false, err
-		}
+	whole, err := objectstore.ReadWhole(ctx, r.source, r.name)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil // It was collected meanwhile.
+	}
+	if err != nil || int64(len(whole)) < r.minSize {
+		return false, err
+	}
+	if wire.HasChecksum(whole) {
+		data, isReplaced = whole, !bytes.Equal(data, whole)
+	} else if int64(len(data)) < r.minSize {
 		data, isReplaced = append(data, whole[len(data):]...), true
 	}
 	for offset, patch := range r.patches {

@@ -15,6 +15,9 @@ func (s *Set) selectWritable() []cluster.Store {
 
 // Put implements objectstore.Store. It waits until each store has the object or has left.
 func (s *Set) Put(ctx context.Context, name string, data []byte) error {
+	if verified := getVerification(ctx); verified != nil {
+		return verified.member.Put(ctx, name, data) // The copy in another store can be damaged elsewhere, or intact.
+	}
 	if len(s.members) > 1 || s.findOnlyMember() == nil {
 		data = bytes.Clone(data) // The upload to a store that has left can continue.
 	}

@@ -26,6 +26,12 @@ func AppendChecksum(buffer []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, Checksum(buffer[start:]))
 }
 
+// HasChecksum reports whether data ends with the checksum of its other bytes.
+func HasChecksum(data []byte) bool {
+	end := len(data) - ChecksumBytes
+	return end >= 0 && Checksum(data[:end]) == binary.LittleEndian.Uint32(data[end:])
+}
+
 // AppendBytes appends the length of data and then data.
 func AppendBytes[Data string | []byte](buffer []byte, data Data) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
@@ -64,11 +70,10 @@ func NewDecoder(data []byte, version byte) *Decoder {
 
 // NewCheckedDecoder is NewDecoder for data that ends with its own checksum.
 func NewCheckedDecoder(data []byte, version byte) *Decoder {
-	end := len(data) - ChecksumBytes
-	if end < 0 || Checksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	if !HasChecksum(data) {
 		return &Decoder{err: fmt.Errorf("checksum mismatch in %d bytes", len(data))}
 	}
-	return NewDecoder(data[:end], version)
+	return NewDecoder(data[:len(data)-ChecksumBytes], version)
 }
 
 // Failf records an error unless one is already recorded.

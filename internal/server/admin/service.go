@@ -39,6 +39,7 @@ type Owner interface {
 type TreeStore interface {
 	databackup.TreeStore
 	VisitObjectIndexes(ctx context.Context, names []string, visit func([]*tree.ObjectIndex) error) error
+	RepairIndex(ctx context.Context, name string) (isRepaired bool, _ error)
 	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
 	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
 	CountContent(ctx context.Context, roots [][]byte) (series.SnapshotCost, error)

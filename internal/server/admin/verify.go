@@ -92,14 +92,18 @@ func (s *Service) forwardVerification(
 // MeasureStore implements peer.Node. Of several stores, it describes the largest.
 func (s *Service) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	largest := new(pb.MeasureStoreResponse)
+	var repairedIndexCount uint64
 	repairedCount, err := s.objects.VerifyEach(ctx, func(ctx context.Context) error {
 		response, err := s.measureStore(ctx, request)
-		if err == nil && response.SizeBytes >= largest.SizeBytes {
+		if err != nil {
+			return err
+		}
+		if repairedIndexCount += response.RepairedObjectCount; response.SizeBytes >= largest.SizeBytes {
 			largest = response
 		}
-		return err
+		return nil
 	})
-	largest.RepairedObjectCount = repairedCount
+	largest.RepairedObjectCount = repairedCount + repairedIndexCount
 	return largest, err
 }
 
@@ -108,7 +112,10 @@ func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequ
 	var unchecked []string
 	checkIndexes := func() error {
 		damages, err := s.findDamagedIndexes(ctx, unchecked)
-		response.Damages, unchecked = append(response.Damages, damages...), nil
+		for index := 0; index < len(damages) && err == nil; index++ {
+			err = s.repairIndex(ctx, damages[index], response)
+		}
+		unchecked = nil
 		return err
 	}
 	for info, err := range s.objects.List(ctx, "") {
@@ -125,6 +132,24 @@ func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequ
 		}
 	}
 	return response, checkIndexes()
+}
+
+// repairIndex adds damage to response, unless it can repair that.
+func (s *Service) repairIndex(ctx context.Context, damage *pb.Damage, response *pb.MeasureStoreResponse) error {
+	owner, err := s.getOwner()
+	if err == nil {
+		err = owner.WaitUntilStoreConfirmed(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	isRepaired, err := s.trees.RepairIndex(ctx, damage.Object)
+	if isRepaired {
+		response.RepairedObjectCount++
+	} else {
+		response.Damages = append(response.Damages, damage)
+	}
+	return err
 }
 
 func addVerification(response *pb.VerifyRangeResponse, result *tree.Verification) {

@@ -162,13 +162,17 @@ func FuzzParseNode(f *testing.F) {
 func FuzzParseObject(f *testing.F) {
 	object := readFixture(f, "journal/1-0")
 	index, _ := treeformat.ParseObjectHeader("name", object[:treeformat.ObjectHeaderBytes])
-	fuzzParser(f, object[index.Offset:], false, func(t *testing.T, data []byte) {
+	fuzzParser(f, object[index.Offset:index.GetEnd()], false, func(t *testing.T, data []byte) {
 		extents, err := treeformat.ParseObjectIndex(data)
 		if _, headerErr := treeformat.ParseObjectHeader("name", wire.AppendChecksum(slices.Clip(data), 0)); headerErr == nil && len(data) != treeformat.ObjectHeaderBytes-wire.ChecksumBytes {
 			t.Fatalf("a header of %d bytes was accepted", len(data))
 		}
 		if err == nil {
-			actual, err := treeformat.ParseObjectIndex(treeformat.FinishObject(make([]byte, treeformat.ObjectHeaderBytes), extents)[treeformat.ObjectHeaderBytes:])
+			object := treeformat.FinishObject(make([]byte, treeformat.ObjectHeaderBytes), extents)
+			index, _ := treeformat.ParseObjectHeader("name", object[:treeformat.ObjectHeaderBytes])
+			clear(object[:index.GetEnd()])
+			treeformat.RestoreIndex(object)
+			actual, err := treeformat.ParseObjectIndex(object[index.Offset:index.GetEnd()])
 			if err != nil || !slices.Equal(actual, extents) {
 				t.Fatalf("round trip gave %v, %v, expected %v", actual, err, extents)
 			}

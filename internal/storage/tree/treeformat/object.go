@@ -9,7 +9,8 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// An object is a header, blobs and an index. The header locates the index.
+// An object is a header, blobs, an index and a trailer. The header locates the index. The trailer, which objects of
+// release 0.4.0 lack, has a copy of the index, a copy of the header, and the checksum of the whole object.
 const (
 	objectMagic       = "PHDB"
 	ObjectHeaderBytes = 1 + len(objectMagic) + 4*4
@@ -51,7 +52,7 @@ func (l ExtentList) MayHoldDescendant(node *Entry) bool {
 	})
 }
 
-// FinishObject appends the index to data, which holds space for the header and
+// FinishObject appends the index and the trailer to data, which holds space for the header and
 // the blobs, and fills in the header.
 func FinishObject(data []byte, extents []Extent) []byte {
 	indexOffset := len(data)
@@ -71,8 +72,29 @@ func FinishObject(data []byte, extents []Extent) []byte {
 	for _, field := range []uint32{uint32(indexOffset), uint32(len(data) - indexOffset), wire.Checksum(data[indexOffset:])} {
 		header = binary.LittleEndian.AppendUint32(header, field)
 	}
-	wire.AppendChecksum(header, 0)
-	return data
+	header = wire.AppendChecksum(header, 0)
+	return wire.AppendChecksum(append(append(data, data[indexOffset:]...), header...), 0)
+}
+
+// ComputeObjectBytes returns the size of an object with a trailer, from the result of ParseObjectHeader.
+func ComputeObjectBytes(index *Pointer) int64 {
+	return index.GetEnd() + int64(index.Length) + int64(ObjectHeaderBytes+wire.ChecksumBytes)
+}
+
+// RestoreIndex overwrites the header and the index of the whole object data with their copies. It returns false if it has no intact ones.
+func RestoreIndex(data []byte) bool {
+	headerOffset := len(data) - ObjectHeaderBytes - wire.ChecksumBytes
+	if headerOffset < 0 {
+		return false
+	}
+	header := data[headerOffset:][:ObjectHeaderBytes]
+	index, err := ParseObjectHeader("", header)
+	if err != nil || ComputeObjectBytes(&index) != int64(len(data)) || wire.Checksum(data[index.GetEnd():headerOffset]) != index.Checksum {
+		return false
+	}
+	copy(data, header)
+	copy(data[index.Offset:], data[index.GetEnd():headerOffset])
+	return true
 }
 
 // ParseObjectHeader returns the pointer to the index of the object called name.

@@ -95,3 +95,15 @@ func (s *Walker) readExtents(ctx context.Context, indexes []*ObjectIndex) error 
 	}
 	return s.Blobs.Scan(ctx, locations, parse, func(position int, err error) { located[position].Damage = err })
 }
+
+// RepairIndex restores the header and the index of an object from its trailer. It returns false if that is absent or damaged too.
+func (s *Walker) RepairIndex(ctx context.Context, name string) (isRepaired bool, _ error) {
+	data, err := objectstore.ReadWhole(ctx, s.Blobs.Objects, name)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil || !treeformat.RestoreIndex(data) {
+		return false, err
+	}
+	return true, s.Blobs.Objects.Put(ctx, name, data)
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -94,5 +95,10 @@ func (s *Walker) readThroughIndex(ctx context.Context, name string) ([]byte, err
 	if err != nil {
 		return nil, blobio.NewCorruptionError(&header, err)
 	}
-	return s.Blobs.ReadRange(ctx, &treeformat.Pointer{Object: name, Length: uint32(index.GetEnd())})
+	// Of several object stores, this prefers one whose whole copy is intact.
+	whole := treeformat.Pointer{Object: name, Length: uint32(treeformat.ComputeObjectBytes(&index))}
+	if data, err := s.Blobs.ReadRange(objectstore.WithCheck(ctx, wire.HasChecksum), &whole); !series.HasCode(err, series.CodeDataLoss) {
+		return data, err
+	}
+	return s.Blobs.ReadRange(ctx, &treeformat.Pointer{Object: name, Length: uint32(index.GetEnd())}) // It has no trailer.
 }
