@@ -31,6 +31,8 @@ type ClusterStatus struct {
 	Replicas     []ReplicaStatus     `json:"replicas"`
 	Coordinators []CoordinatorStatus `json:"coordinators"`
 	Quarantines  []QuarantineStatus  `json:"quarantines"`
+	// ObjectStores is empty unless the cluster has had several.
+	ObjectStores []ObjectStoreStatus `json:"object_stores,omitempty"`
 	// DownCoordinators has the addresses of the coordinators and the config store members that fail their probes.
 	DownCoordinators []string `json:"down_coordinators"`
 	// Voters are the members of the config store that vote, by etcd's own list.

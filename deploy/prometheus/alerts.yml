@@ -119,6 +119,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Checkpoints fail, so the replicas free no journal space"
+      - alert: PhasorDBObjectStoreAbsent
+        expr: max(phasordb_problems{code="object_store_absent"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The object store of a site receives no flushes, so the loss of another site can lose data"
       - alert: PhasorDBBufferHigh
         expr: phasordb_node_buffered_bytes / phasordb_node_buffer_limit_bytes > 0.9
         for: 1m

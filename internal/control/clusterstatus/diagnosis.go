@@ -37,6 +37,7 @@ func (o *observation) diagnose(status series.ClusterStatus) []series.Problem {
 		o.diagnoseNode(&problems, journal)
 		o.diagnoseTokensFile(&problems, journal)
 	}
+	o.diagnoseObjectStores(&problems)
 	diagnoseQuarantines(&problems, status.Quarantines)
 	diagnoseRanges(&problems, status)
 	slices.SortStableFunc(problems, func(a, b series.Problem) int { return cmp.Compare(a.Severity, b.Severity) })

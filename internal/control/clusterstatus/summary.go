@@ -26,6 +26,7 @@ func (o *observation) summarize() series.ClusterStatus {
 	}
 	status.Ranges = o.countRanges()
 	status.Ready = status.Ranges.Serving == status.Ranges.Total
+	status.ObjectStores = o.listObjectStores()
 	status.Quarantines = o.listQuarantines(status.Nodes)
 	status.Voters = o.listVoters()
 	status.Problems = o.diagnose(status)

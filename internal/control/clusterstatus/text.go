@@ -76,6 +76,7 @@ func printState(printLine linePrinter, status *series.ClusterStatus) {
 	for _, address := range status.DownCoordinators {
 		printLine("%s\tdown\t-", address)
 	}
+	printObjectStores(printLine, status)
 	if len(status.Quarantines) > 0 {
 		printLine("\nQUARANTINED HOST\tNODE\tRESTRICTION\tUNTIL\tREASON")
 	}

@@ -1512,6 +1512,7 @@ components:
         voters: {type: array, items: {$ref: '#/components/schemas/Voter'}, description: "The voting members of the config store, by etcd's own list."}
         tolerances: {type: array, items: {$ref: '#/components/schemas/Tolerance'}, description: What each kind of failure would do now. It is empty if the status is stale.}
         events: {type: array, items: {$ref: '#/components/schemas/ClusterEvent'}, description: 'The latest 200, oldest first.'}
+        object_stores: {type: array, items: {$ref: '#/components/schemas/ObjectStore'}, description: Absent unless the cluster has had several.}
         quarantines: {type: array, items: {$ref: '#/components/schemas/Quarantine'}}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
         problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
@@ -1622,6 +1623,16 @@ components:
         version: {type: string}
         commit: {type: string}
         max_format_version: {type: integer, format: int64}
+    ObjectStore:
+      type: object
+      additionalProperties: false
+      required: [site, state, copied_range_count, copied_bytes]
+      properties:
+        site: {type: string}
+        state: {type: string, enum: [synchronized, joining, absent]}
+        copied_range_count: {type: integer, format: int64, description: The ranges whose older objects a joining store has received.}
+        copied_bytes: {type: integer, format: int64}
+        reason: {type: string, description: Why an absent store has left or cannot join.}
     Quarantine:
       type: object
       additionalProperties: false

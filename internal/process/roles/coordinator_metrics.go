@@ -108,10 +108,19 @@ func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus
 	} {
 		samples.AddGauge("ranges", "The ranges by state, as in the status.", float64(count), "state", state)
 	}
+	for _, store := range status.ObjectStores {
+		completeCount := store.CopiedRangeCount
+		if store.State == cluster.StoreSynchronized.String() {
+			completeCount = ranges.Total
+		}
+		samples.AddGauge("object_store_complete_ranges", "The ranges whose flushed data is wholly in an object store.",
+			float64(completeCount), "store", store.Site)
+	}
 	// The codes that alert rules select have a series at all times.
 	problemCounts := map[string]float64{
 		"config_store_full": 0, "config_store_usage_high": 0, "gc_failing": 0, "gc_suspended": 0, "tokens_file_invalid": 0,
 		"node_config_store_unreachable": 0, "node_down": 0, "object_store_unavailable": 0, "checkpoint_failing": 0,
+		"object_store_absent": 0,
 	}
 	for _, problem := range status.ListProblems() {
 		problemCounts[problem.Code]++

@@ -1,0 +1,69 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/series"
+)
+
+func (o *observation) listObjectStores() (stores []series.ObjectStoreStatus) {
+	for _, store := range o.state.Stores.Stores {
+		stores = append(stores, series.ObjectStoreStatus{Site: store.Name, State: store.State.String(),
+			CopiedRangeCount: int(store.CopiedRangeCount), CopiedBytes: store.CopiedBytes, Reason: store.Reason})
+	}
+	return stores
+}
+
+func (o *observation) diagnoseObjectStores(problems *problemList) {
+	var names []string
+	for _, store := range o.state.Stores.Select(cluster.StoreSynchronized) {
+		names = append(names, store.Name)
+	}
+	complete := strings.Join(names, " and ")
+	if len(names) == 1 && len(o.state.Stores.Stores) > 1 && o.isObjectStoreUnreadable() {
+		problems.add(critical, "last_object_store_unavailable",
+			"Bring that store back. Writes continue until the journal is full. If it is lost, run `phasordb restore --replace --accept-data-loss` "+
+				"with the --object-store of another site, which gives up the flushes since that one left.",
+			"no node can read the object store of %s, which is the only synchronized one", complete)
+	}
+	for _, store := range o.state.Stores.Stores {
+		switch store.State {
+		case cluster.StoreAbsent:
+			problems.add(warning, "object_store_absent",
+				"Repair the store, or the nodes' access to it. It then catches up by itself. To give it up, remove it from every node's --object-store.",
+				"the object store of %s receives no flushes, so only %s has them: %s", store.Name, complete, store.Reason)
+		case cluster.StoreJoining:
+			problems.add(warning, "object_store_joining", "None, unless the progress stops: then read the log of the node with the oldest journal.",
+				"the object store of %s is catching up, so only %s has all flushes: %s", store.Name, complete,
+				describeCopy(int(store.CopiedRangeCount), len(o.state.Ranges), store.CopiedBytes))
+		case cluster.StoreSynchronized:
+		}
+	}
+}
+
+func (o *observation) isObjectStoreUnreadable() bool {
+	for _, report := range o.nodes {
+		if report.ObjectStoreError == "" {
+			return false
+		}
+	}
+	return len(o.nodes) > 0
+}
+
+func describeCopy(copiedRangeCount, rangeCount int, copiedBytes uint64) string {
+	return fmt.Sprintf("%d of %d ranges are complete, after %s", copiedRangeCount, rangeCount, formatBytes(int64(copiedBytes)))
+}
+
+func printObjectStores(printLine func(format string, arguments ...any), status *series.ClusterStatus) {
+	if len(status.ObjectStores) > 0 {
+		printLine("\nOBJECT STORE\tSTATE")
+	}
+	for _, store := range status.ObjectStores {
+		if store.State == cluster.StoreJoining.String() {
+			store.State += ": " + describeCopy(store.CopiedRangeCount, status.Ranges.Total, store.CopiedBytes)
+		}
+		printLine("%s\t%s", store.Site, store.State)
+	}
+}
