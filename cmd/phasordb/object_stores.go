@@ -62,7 +62,11 @@ func openStores(ctx context.Context, values []string) (stores []storeset.Config,
 		return nil, err
 	}
 	for _, flag := range flags {
-		objects, err := backends.Open(ctx, flag.url)
+		open := backends.Open
+		if len(flags) > 1 {
+			open = backends.OpenWhenAvailable // The node must start without the store of a lost site.
+		}
+		objects, err := open(ctx, flag.url)
 		if err != nil {
 			return nil, err
 		}

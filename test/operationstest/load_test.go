@@ -110,6 +110,11 @@ func (l *load) verify() {
 	l.t.Helper()
 	l.waitForFrames(10)
 	l.stop()
+	l.compareStreams()
+}
+
+func (l *load) compareStreams() {
+	l.t.Helper()
 	for column, actual := range l.readStreams() {
 		var expected series.Points
 		for timestamp := range l.frameCount.Load() {

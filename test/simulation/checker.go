@@ -103,6 +103,7 @@ func newChecker(c *Cluster, streams []*stream) *checker {
 		k.ranges = append(k.ranges, &rangeHistory{ends: map[uint64]uint64{}})
 	}
 	c.Etcd.OnCommit, c.Bucket.OnDelete = k.observeRevision, k.checkDeletion
+	k.watchStoreDeletions()
 	return k
 }
 

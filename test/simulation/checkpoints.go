@@ -1,20 +1,20 @@
 package simulation
 
 import (
-	"context"
-
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
-// readNewestCheckpoint reads the object store without latency or faults.
+// readNewestCheckpoint reads the object stores without latency or faults.
 func (c *Cluster) readNewestCheckpoint() (checkpoint.Entry, *cluster.State, error) {
-	ctx, objects := context.Background(), c.Bucket.Objects
-	entries, _ := checkpoint.List(ctx, objects) // Only ctx could make it fail.
-	newest, _ := checkpoint.FindNewest(entries)
-	saved, err := checkpoint.Read(ctx, objects, newest)
+	newest, saved, err := readHead(c.Bucket)
+	for _, store := range c.SiteStores {
+		if entry, head, headError := readHead(store.Bucket); headError == nil && (err != nil || cluster.CompareVersions(head, saved) > 0) {
+			newest, saved, err = entry, head, nil
+		}
+	}
 	return newest, saved, err
 }
 

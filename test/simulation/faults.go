@@ -52,6 +52,9 @@ var placementFaults = []fault{
 // kinds, because some defects show only in the absence of other faults.
 func (c *Cluster) InjectRandomFaults() {
 	c.Sleep(c.loop.DrawDuration(0, 1500*time.Millisecond))
+	if len(c.SiteStores) > 0 && c.GetState().Permits(cluster.FormatVersion5) && c.loop.DrawChance(0.7) { // Otherwise the faults hit its first join.
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+	}
 	enabled := slices.Clone(faults)
 	// A restore stops the cluster for seconds, in which the other faults would find little.
 	if omitsRestores := c.loop.DrawChance(0.7); omitsRestores {
@@ -59,6 +62,9 @@ func (c *Cluster) InjectRandomFaults() {
 	}
 	omittedShare := choose(c.random, 0.5, 0.5, 0.8)
 	enabled = slices.DeleteFunc(enabled, func(fault) bool { return c.loop.DrawChance(omittedShare) })
+	if len(c.SiteStores) > 0 {
+		enabled = append(enabled, storeFaults...)
+	}
 	maxInterval := choose[time.Duration](c.random, 100, 400, 1000) * time.Millisecond
 	deadline := c.Now() + choose[time.Duration](c.random, 2, 4, 6)*time.Second
 	c.stallProbability = choose(c.random, 0, 0.002, 0.01, 0.04)

@@ -43,9 +43,10 @@ var restoreFaults = []fault{
 		}
 	}),
 	makeRestoreFault("outage of the checkpoints", func(c *Cluster) {
-		c.Bucket.RefusedPrefix = checkpoint.Prefix
+		bucket := c.Bucket
+		bucket.RefusedPrefix = checkpoint.Prefix
 		c.Sleep(c.drawDowntime())
-		c.Bucket.RefusedPrefix = ""
+		bucket.RefusedPrefix = ""
 	}),
 	makeRestoreFault("restore after a move of the replicas", func(c *Cluster) { c.restoreAfterMove(c.loop.DrawDuration(0, 2*time.Second)) }),
 	makeFault("retention change", func(c *Cluster) {

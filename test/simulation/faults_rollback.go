@@ -57,7 +57,8 @@ func (c *Cluster) waitUntilRefused(earlier *cluster.State) (isRefused bool) {
 // loseFlushesWithoutCheckpoint rolls etcd back past flushes that no checkpoint in the object store has. It then does what a garbage
 // collector does that misses the rollback: if the chain accepts its state, it deletes the objects of those flushes.
 func (c *Cluster) loseFlushesWithoutCheckpoint() (isRolledBack bool) {
-	if c.checker.readChainHead() == nil || !c.GetState().Permits(cluster.FormatVersion5) {
+	// With a second store, the chain would continue in that.
+	if c.Settings.Sites.HasSecondStore || c.checker.readChainHead() == nil || !c.GetState().Permits(cluster.FormatVersion5) {
 		return false
 	}
 	c.Bucket.RefusedPrefix = checkpoint.Prefix

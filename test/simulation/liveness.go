@@ -70,6 +70,7 @@ func (c *Cluster) checkRecovery() {
 		c.requireWithin(reclamationTimeout, checkReclamation, c.describeOutdatedCheckpoint)
 		c.finalizeUpgrade()
 	}
+	c.requireWithin(2*reclamationTimeout, checkProgress, c.describeUnsynchronizedStore) // A store that has left repeatedly waits for a minute.
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedObject)
 	// A write that failed with MayBeStored can arrive during that wait. No root holds it before its flush.
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/server/node"
@@ -72,11 +73,14 @@ func (c *Cluster) FindOwner(rangeIndex uint32) *Node {
 
 func (n *Node) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 	c, bucket := n.cluster, n.Bucket
-	objects := chargedStore{n.Host.objectRoute.Connect(endpoint.Process, bucket), endpoint.Process, c.Settings.UploadedByteCost}
+	stores := c.connectStores(n.Host, endpoint, bucket)
+	for index := range stores {
+		stores[index].Objects = chargedStore{stores[index].Objects, endpoint.Process, c.Settings.UploadedByteCost}
+	}
 	err := c.runWithConfigStore(ctx, endpoint, func(ctx context.Context, store *configstore.Store) error {
-		return n.runComponent(ctx, endpoint, store, objects)
+		return n.runComponent(ctx, endpoint, store, stores)
 	})
-	if errors.Is(err, storeidentity.ErrWrongStore) && bucket != c.Bucket {
+	if errors.Is(err, storeidentity.ErrWrongStore) && bucket != c.Bucket && len(stores) == 1 {
 		c.count("nodes that refused a copy of the object store")
 	} else if err != nil {
 		c.Fail(checkNoError, "%s exits: %v", n.Name, err)
@@ -84,21 +88,21 @@ func (n *Node) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 }
 
 func (n *Node) runComponent(
-	ctx context.Context, endpoint *network.Endpoint, store *configstore.Store, objects objectstore.Store,
+	ctx context.Context, endpoint *network.Endpoint, store *configstore.Store, stores []storeset.Config,
 ) (err error) {
 	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{cluster: n.cluster, endpoint: endpoint}
 	dependencies := node.Dependencies{
 		Scheduler:   scheduler,
 		Network:     tappedNetwork{endpoint, n.cluster.checker},
 		ConfigStore: store,
-		Objects:     objects,
+		Stores:      stores,
 		NewTreeStore: func(objects objectstore.Store, _ int64) node.TreeStore {
 			return n.cluster.Settings.Sizes.newTreeStore(scheduler, objects)
 		},
 		OpenBackupStore: func(context.Context, string) (objectstore.Store, error) {
 			return n.Host.objectRoute.Connect(endpoint.Process, n.cluster.BackupBucket), nil
 		},
-		NewPresenceCheck: func() storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
+		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
 	}
 	config := n.cluster.Settings.Node
 	config.Name, config.Address = n.Name, n.Name

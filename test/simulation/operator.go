@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/restore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/test/simulation/network"
@@ -91,7 +92,12 @@ func (c *Cluster) Restore(config restore.Config, timeout time.Duration) error {
 	}
 	return c.runCommand("restore", timeout, func(ctx context.Context, endpoint *network.Endpoint) error {
 		scheduler := endpoint.Process.GetScheduler()
-		objects := c.OperatorHost.objectRoute.Connect(endpoint.Process, c.OperatorBucket)
+		store, err := storeset.SelectNewest(ctx, scheduler, c.connectStores(c.OperatorHost, endpoint, c.OperatorBucket))
+		if err != nil {
+			return err
+		}
+		objects, config := store.Objects, config
+		config.StoreLocationDigest = store.LocationDigest
 		result, err := restore.Run(ctx, restore.Dependencies{
 			Scheduler: scheduler, Network: endpoint, ConfigStore: c.openConfigStore(endpoint), Objects: objects,
 			NewPresenceCheck: func() storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },

@@ -62,6 +62,8 @@ type Cluster struct {
 	OperatorHost *Host
 	Etcd         *memetcd.Cluster
 	Bucket       *remotestore.Bucket
+	// SiteStores is empty without Sites.HasSecondStore. With it, Bucket is one that is synchronized.
+	SiteStores []*SiteStore
 	// OperatorBucket is the object store of the next restore.
 	OperatorBucket *remotestore.Bucket
 	// BackupBucket is the destination of every data backup.
@@ -98,7 +100,10 @@ type Cluster struct {
 
 // DrawScenario returns random settings, with a script that injects random faults.
 func DrawScenario(seed uint64) Scenario {
-	return Scenario{drawSettings(rand.New(rand.NewPCG(seed, 1))), func(c *Cluster) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	settings := drawSettings(random)
+	settings.Sites.HasSecondStore = choose(random, false, false, true)
+	return Scenario{settings, func(c *Cluster) {
 		c.StartSubscriber()
 		c.InjectRandomFaults()
 	}}
@@ -136,6 +141,7 @@ func (c *Cluster) createCluster() {
 	c.Bucket, c.BackupBucket = remotestore.NewBucket(), remotestore.NewBucket()
 	c.OperatorHost, c.OperatorBucket = c.addHost("operator"), c.Bucket
 	c.operator = c.OperatorHost.link.NewEndpoint(c.loop.NewProcess("operator"))
+	c.addSiteStores()
 	c.addCoordinators()
 	c.addReplicas()
 	c.addNodes()

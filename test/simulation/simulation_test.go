@@ -147,7 +147,7 @@ func listMissingEvents(totals map[string]int) []string {
 		"damaged disks repaired", "failed or interrupted disk operations", "config store requests with unknown outcome",
 		"checked queries", "failed writes that may be stored", "failed writes that are not stored", "segment files",
 		"deleted objects", "exits of superseded replicas", "restores", "refused restores", "interrupted restores",
-		formatRollbackCount(cluster.OldestServedFormatVersion), formatRollbackCount(cluster.NewestFormatVersion), "late machines", countGroupMoves,
+		formatRollbackCount(cluster.OldestServedFormatVersion), formatRollbackCount(cluster.NewestFormatVersion), "late machines", countStoreExclusions, countStoreJoins, countGroupMoves,
 		countOmittedResends,
 		countDetailedCursors,
 		countCheckedRuns,

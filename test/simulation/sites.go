@@ -18,6 +18,8 @@ type Sites struct {
 	WitnessCount int
 	// ClientRoundTrips has the round trip from the clients to each site. If it is nil, they are in site 0.
 	ClientRoundTrips []time.Duration
+	// HasSecondStore gives each of the first two sites an object store. Both exist even with one site, and have no distance.
+	HasSecondStore bool
 }
 
 // MakeThreeSites returns sites with the given round trips between sites 0 and 1, 0 and 2, and 1 and 2.

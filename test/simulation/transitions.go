@@ -33,6 +33,7 @@ func (k *checker) observeRevision(entries []*mvccpb.KeyValue, revision int64, pr
 	if !next.Permits(cluster.FormatVersion5) {
 		k.lastVersion4State = next
 	}
+	k.checkStores(previous)
 	if next.Generation == previous.Generation {
 		k.checkTransition(previous)
 	} else {

@@ -108,6 +108,7 @@ func (r *Restore) Discard(ctx context.Context) error {
 	var deletions []etcd.Operation
 	prefixes := []string{
 		journalPrefix, rangePrefix, transferPrefix, rootPrefix, replicaPrefix, quarantinePrefix, snapshotPrefix, savedPrefix, writerPrefix,
+		storesKey, // The restored generation begins with the one store on which the restore runs.
 	}
 	for _, prefix := range prefixes {
 		deletions = append(deletions, etcd.Operation{Kind: etcd.DeletePrefix, Key: prefix})

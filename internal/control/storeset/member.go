@@ -16,8 +16,11 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-// failureLifetime is the time for which a failed upload counts against a store, which can accept probes and refuse trees.
-const failureLifetime = 30 * time.Second
+const (
+	// failureLifetime is the time for which a failed upload counts against a store, which can accept probes and refuse trees.
+	failureLifetime  = 30 * time.Second
+	membershipPrefix = "memberships/"
+)
 
 // ErrOutdated means that a store lacks a checkpoint that it has received, as when it was emptied, reverted or unmounted.
 var ErrOutdated = errors.New("it lacks the last checkpoint")
@@ -73,11 +76,41 @@ func (m *Member) CheckHead(ctx context.Context, state *cluster.State, minRevisio
 	isCurrent := func(entry checkpoint.Entry) bool {
 		return entry.IsInGeneration(state) && entry.Version.Revision >= max(minRevision, 1)
 	}
-	if err != nil || slices.ContainsFunc(entries, isCurrent) {
+	isIntact := slices.ContainsFunc(entries, isCurrent)
+	// A checkpoint that was in transit can have given an emptied store a head.
+	if store, isListed := state.Stores.FindStore(m.Name); isListed && isIntact && err == nil {
+		isIntact, err = m.HasMembership(ctx, state, store.JoinNumber)
+	}
+	if err != nil || isIntact {
 		return err
 	}
 	m.missingRevision.Store(minRevision)
 	return storeFailure{m.Name, ErrOutdated}
+}
+
+func formatMembershipName(state *cluster.State, joinNumber uint64) string {
+	return fmt.Sprintf("%s%016x-%016x", membershipPrefix, state.Generation, joinNumber)
+}
+
+// BeginMembership stores the object by which HasMembership shows that the store was neither emptied since, nor reverted to an earlier time.
+func (m *Member) BeginMembership(ctx context.Context, state *cluster.State, joinNumber uint64) error {
+	return m.Put(ctx, formatMembershipName(state, joinNumber), []byte{0})
+}
+
+// HasMembership reports whether the store has the object of BeginMembership.
+func (m *Member) HasMembership(ctx context.Context, state *cluster.State, joinNumber uint64) (bool, error) {
+	return objectstore.HasObject(ctx, m, formatMembershipName(state, joinNumber))
+}
+
+// DeleteEarlierMemberships deletes the objects of BeginMembership for the earlier generations and join numbers.
+func (m *Member) DeleteEarlierMemberships(ctx context.Context, state *cluster.State, joinNumber uint64) error {
+	infos, err := objectstore.ListAll(ctx, m, membershipPrefix)
+	for _, info := range infos {
+		if info.Name < formatMembershipName(state, joinNumber) {
+			err = errors.Join(err, m.Delete(ctx, []string{info.Name}))
+		}
+	}
+	return err
 }
 
 // GetUploadFailure returns the error of an upload that has failed recently, or nil.

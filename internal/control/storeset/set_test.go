@@ -80,7 +80,7 @@ func runWithStores(t *testing.T, name string, test func(*testing.T, *fixture)) {
 			f.state.Revision, f.state.Stores.Stores = 1, []cluster.Store{{Name: "far"}, {Name: "near"}}
 			f.Set = New(task.System, f, "near", Config{Name: "near", Objects: f.near}, Config{Name: "far", Objects: f.far})
 			for _, member := range f.members {
-				require.NoError(t, member.Chain.Save(t.Context(), f.state))
+				require.NoError(t, errors.Join(member.Chain.Save(t.Context(), f.state), member.BeginMembership(t.Context(), f.state, 0)))
 			}
 			require.NoError(t, f.Put(t.Context(), objectName, []byte("abcd")))
 			f.far.readCount.Store(0)
@@ -250,6 +250,11 @@ func TestCheckpoint(t *testing.T) {
 		entries, err := checkpoint.List(t.Context(), f.far)
 		require.NoError(t, err)
 		require.Empty(t, entries)
+	})
+	runWithStores(t, "in transit does not make an emptied store complete", func(t *testing.T, f *fixture) {
+		f.far.Store = memory.New()
+		require.NoError(t, checkpoint.NewChain(task.System, f.far).Save(t.Context(), f.Snapshot()))
+		require.ErrorIs(t, f.SaveCheckpoint(t.Context(), f.Snapshot()), ErrOutdated)
 	})
 	runWithStores(t, "that a store refuses is no failure of that store", func(t *testing.T, f *fixture) {
 		require.NoError(t, checkpoint.Fence(t.Context(), f.far, 7, 1))

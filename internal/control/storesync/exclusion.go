@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 const (
 	// voterCount is the number of other nodes that test a suspected store.
 	voterCount = 3
+	voteDelay  = 250 * time.Millisecond
 	// minTestInterval bounds the requests that a slow store causes.
 	minTestInterval  = time.Second
 	exclusionTimeout = 15 * time.Second
@@ -51,10 +54,12 @@ func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
 	// The flags of a node are the operator's decision, so they need no vote.
 	failure := storeset.ErrNotConfigured
 	if member := s.Stores.FindMember(store.Name); member != nil {
-		request := makeTestRequest(store, member.GetMissingRevision())
-		if failure = s.testStore(ctx, request); failure == nil || !s.isFailureShared(ctx, request) {
+		if failure = s.findSharedFailure(ctx, makeTestRequest(store, member.GetMissingRevision())); failure == nil {
 			return
 		}
+	}
+	if s.ConfigStore.Snapshot().Stores.HasLeft(store) {
+		return
 	}
 	err := s.requireOtherStore(ctx, store)
 	if err == nil {
@@ -67,7 +72,25 @@ func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
 	slog.Error("excluded an object store; the history is not copied to it until it returns", "store", store.Name, "failure", failure)
 }
 
-// isFailureShared reports whether the test fails on more nodes than it passes on, among this one and a few others. So one
+// findSharedFailure returns the failure of this node's test, if isFailureShared. A test that passes within voteDelay involves no other node.
+func (s *Service) findSharedFailure(ctx context.Context, request *pb.CheckStoreRequest) error {
+	delayContext, endDelay := context.WithCancel(ctx)
+	defer endDelay()
+	var hasPassed atomic.Bool
+	ownTest := task.StartCalls(s.Scheduler, 1, func(int) error {
+		defer endDelay()
+		err := s.testStore(ctx, request)
+		hasPassed.Store(err == nil)
+		return err
+	})
+	if s.Scheduler.Sleep(delayContext, voteDelay); hasPassed.Load() || !s.isFailureShared(ctx, request) {
+		return nil
+	}
+	_, failure := ownTest.Next()
+	return failure
+}
+
+// isFailureShared reports whether the test fails on more nodes than it passes on, among a few others and this one, which counts as failing. So one
 // node without access cannot cost the cluster its second copy. That node fails its flushes, and loses its ranges.
 func (s *Service) isFailureShared(ctx context.Context, request *pb.CheckStoreRequest) bool {
 	voters := slices.DeleteFunc(s.ConfigStore.Snapshot().ListOpenJournals(), func(journal *cluster.Journal) bool { return journal.Node == s.NodeName })

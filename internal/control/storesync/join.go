@@ -117,6 +117,11 @@ func (s *Service) addStore(ctx context.Context, member *storeset.Member) error {
 				next.nodeName, next.response.ConfiguredStores, next.response.SynchronizedStores, member.Name, first)
 		}
 	}
+	if len(state.Stores.Stores) == 0 {
+		if err := s.Stores.FindMember(first).BeginMembership(ctx, state, 0); err != nil {
+			return err
+		}
+	}
 	_, err = s.ConfigStore.Update(ctx, cluster.AddStore(member.Name, first))
 	return err
 }
@@ -220,10 +225,8 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err := s.requireSameStore(ctx, member); err != nil {
 		return err
 	}
-	// The marker shows that the store still has what was copied to it.
-	marker := fmt.Sprintf("%s%016x-%016x", joinPrefix, s.ConfigStore.Snapshot().Generation, joining.JoinNumber)
 	if joining.CopiedRangeCount == 0 {
-		if err := member.Put(ctx, marker, []byte{0}); err != nil {
+		if err := member.BeginMembership(ctx, s.ConfigStore.Snapshot(), joining.JoinNumber); err != nil {
 			return err
 		}
 	}
@@ -235,9 +238,9 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err := copied.copyAll(ctx); err != nil {
 		return err
 	}
-	if isFound, err := objectstore.HasObject(ctx, member, marker); err != nil {
+	if isIntact, err := member.HasMembership(ctx, s.ConfigStore.Snapshot(), joining.JoinNumber); err != nil {
 		return err
-	} else if !isFound {
+	} else if !isIntact {
 		return refusal{errors.New("it was emptied or reverted while it joined")}
 	}
 	state, err := s.ConfigStore.ReadMarkedState(ctx)
@@ -250,16 +253,18 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	return s.admitStore(ctx, state, joining, member)
 }
 
-// joinPrefix starts the name of the object that a store holds while it joins.
-const joinPrefix = "joins/"
-
-// readBase returns a state whose objects member has, or nil. A copy at a new location can have a head without its objects.
+// readBase returns a state whose objects member has, or nil. An emptied store, and a copy at a new location, can have a head without its objects.
 func (s *Service) readBase(ctx context.Context, member *storeset.Member) (*cluster.State, error) {
 	head, err := s.readAncestor(ctx, member)
-	if head == nil || member.LocationDigest == "" {
-		return head, err
+	if head == nil {
+		return nil, err
 	}
-	if isUsed, err := storeidentity.IsUsedLocation(ctx, member, member.LocationDigest); !isUsed {
+	store, _ := head.Stores.FindStore(member.Name) // The first store has the join number 0.
+	isIntact, err := member.HasMembership(ctx, head, store.JoinNumber)
+	if isIntact && member.LocationDigest != "" {
+		isIntact, err = storeidentity.IsUsedLocation(ctx, member, member.LocationDigest)
+	}
+	if !isIntact {
 		return nil, err
 	}
 	return head, nil
@@ -285,9 +290,5 @@ func (s *Service) admitStore(ctx context.Context, state *cluster.State, joining 
 		return err
 	}
 	slog.Info("an object store is synchronized", "store", member.Name)
-	markers, err := objectstore.ListAll(ctx, member, joinPrefix)
-	for _, info := range markers {
-		err = errors.Join(err, member.Delete(ctx, []string{info.Name}))
-	}
-	return err
+	return member.DeleteEarlierMemberships(ctx, state, joining.JoinNumber)
 }

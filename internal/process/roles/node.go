@@ -47,10 +47,10 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) node.TreeStore {
 			return tree.NewStore(objects, cacheBytes)
 		},
-		NewStoreCheck:   func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
-		OpenBackupStore: backends.Open,
-		EncodeParquet:   table.EncodeParquet,
-		FinishRequests:  env.FinishRequests,
+		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		OpenBackupStore:  backends.Open,
+		EncodeParquet:    table.EncodeParquet,
+		FinishRequests:   env.FinishRequests,
 	}, config)
 	if err != nil {
 		return err

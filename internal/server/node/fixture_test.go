@@ -89,7 +89,7 @@ func (f *fixture) startNode() {
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) TreeStore {
 			return tree.NewStore(objects, cacheBytes)
 		},
-		NewStoreCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 	}, Config{Name: "node", FlushInterval: time.Hour, FlushQuotaPercent: 100, BufferLimitBytes: 1 << 20, CacheBytes: 1 << 20})
 	require.NoError(f.t, err)
 	f.node, f.stop = opened, stop

@@ -110,13 +110,10 @@ type Dependencies struct {
 	Scheduler task.Scheduler
 	Network   peer.Network
 	// ConfigStore is loaded by Open.
-	ConfigStore   ConfigStore
-	Stores        []storeset.Config
-	NewTreeStore  func(objects objectstore.Store, cacheBytes int64) TreeStore
-	NewStoreCheck func(objectstore.Store) storeidentity.PresenceCheck
-	// Objects and NewPresenceCheck replace Stores and NewStoreCheck for a single store.
-	Objects          objectstore.Store
-	NewPresenceCheck func() storeidentity.PresenceCheck
+	ConfigStore      ConfigStore
+	Stores           []storeset.Config
+	NewTreeStore     func(objects objectstore.Store, cacheBytes int64) TreeStore
+	NewPresenceCheck func(objectstore.Store) storeidentity.PresenceCheck
 	// OpenBackupStore is backends.Open.
 	OpenBackupStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
 	// EncodeParquet is table.EncodeParquet.
@@ -166,10 +163,6 @@ type Node struct {
 
 // Open loads the config store and checks the object store. The node owns no range before Run.
 func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node, error) {
-	if dependencies.Objects != nil {
-		dependencies.Stores = []storeset.Config{{Objects: dependencies.Objects}}
-		dependencies.NewStoreCheck = func(objectstore.Store) storeidentity.PresenceCheck { return dependencies.NewPresenceCheck() }
-	}
 	n := &Node{
 		config: config, scheduler: dependencies.Scheduler, network: dependencies.Network,
 		configStore:    dependencies.ConfigStore,
@@ -179,7 +172,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	}
 	n.identity = storeidentity.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects,
-		NewPresenceCheck: dependencies.NewStoreCheck, Locations: n.configStore,
+		NewPresenceCheck: dependencies.NewPresenceCheck, Locations: n.configStore,
 	}
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.admission = admission.SelectController(ctx, n.scheduler)

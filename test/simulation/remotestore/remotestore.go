@@ -56,6 +56,9 @@ func (b *Bucket) Clone() *Bucket {
 	return clone
 }
 
+// Empty deletes every object, as the replacement of the server does.
+func (b *Bucket) Empty() { b.Objects = memory.New() }
+
 // Conditions degrade a Route.
 type Conditions struct {
 	// MaxDelay bounds the random delay that is added to each request.
@@ -69,16 +72,27 @@ type Route struct {
 	drawLatency   func() time.Duration
 	conditions    Conditions
 	degradedUntil time.Duration
+	outages       map[*Bucket]outage
+}
+
+type outage struct {
+	end      time.Duration
+	isSilent bool
 }
 
 // NewRoute returns a route on which a request and its response each take drawLatency.
 func NewRoute(loop *virtual.Loop, drawLatency func() time.Duration) *Route {
-	return &Route{loop: loop, drawLatency: drawLatency}
+	return &Route{loop: loop, drawLatency: drawLatency, outages: map[*Bucket]outage{}}
 }
 
 // Degrade applies conditions for duration, instead of any earlier ones.
 func (r *Route) Degrade(conditions Conditions, duration time.Duration) {
 	r.conditions, r.degradedUntil = conditions, r.loop.Now()+duration
+}
+
+// Interrupt fails each request to bucket for duration, or with isSilent, delays it until then. It replaces an earlier interruption.
+func (r *Route) Interrupt(bucket *Bucket, duration time.Duration, isSilent bool) {
+	r.outages[bucket] = outage{r.loop.Now() + duration, isSilent}
 }
 
 // Connect returns the store for the tasks of process.
@@ -107,6 +121,11 @@ func (c client) sendRequest(ctx context.Context, delay time.Duration, perform fu
 		if loop.DrawChance(c.route.conditions.FailureProbability) {
 			result = ErrUnavailable
 		}
+	}
+	if current := c.route.outages[c.bucket]; loop.Now() < current.end && current.isSilent {
+		delay += current.end - loop.Now()
+	} else if loop.Now() < current.end {
+		result, perform = ErrUnavailable, func(context.Context) error { return nil }
 	}
 	hasResponse := task.NewSignal()
 	loop.Schedule(delay+c.route.drawLatency(), func() {

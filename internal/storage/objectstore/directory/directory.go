@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/phasordb/phasordb/internal/platform/vfs"
@@ -25,20 +26,39 @@ const maxCreateAttempts = 100
 
 // Store implements objectstore.Store.
 type Store struct {
-	root     string
-	identity fs.FileInfo // Of root, at Open.
+	root string
+	// identity is that of root when it was first accessible.
+	identity atomic.Pointer[fs.FileInfo]
 }
 
 // Open returns the store at the directory root, and creates it if it is missing.
 func Open(root string) (*Store, error) {
-	if err := vfs.CreateDirectory(root); err != nil {
+	store := &Store{root: root}
+	if _, err := store.loadIdentity(); err != nil {
 		return nil, err
 	}
-	identity, err := os.Stat(root)
-	if err != nil {
-		return nil, err
+	return store, nil
+}
+
+// OpenWhenAvailable is Open, but if root is inaccessible, it returns a store whose operations fail until it is accessible.
+func OpenWhenAvailable(root string) *Store {
+	store := &Store{root: root}
+	_, _ = store.loadIdentity() // Each operation repeats it.
+	return store
+}
+
+func (s *Store) loadIdentity() (fs.FileInfo, error) {
+	if s.identity.Load() == nil {
+		if err := vfs.CreateDirectory(s.root); err != nil {
+			return nil, err
+		}
+		identity, err := os.Stat(s.root)
+		if err != nil {
+			return nil, err
+		}
+		s.identity.CompareAndSwap(nil, &identity)
 	}
-	return &Store{root: root, identity: identity}, nil
+	return *s.identity.Load(), nil
 }
 
 func (s *Store) resolvePath(name string) string { return filepath.Join(s.root, name) }
@@ -47,12 +67,16 @@ func (s *Store) resolvePath(name string) string { return filepath.Join(s.root, n
 // a missing object: a name is missing only if it is missing in the returned
 // handle. Unmounting can leave an empty directory at the same path.
 func (s *Store) openRoot() (*os.Root, error) {
+	identity, err := s.loadIdentity()
+	if err != nil {
+		return nil, err
+	}
 	root, err := os.OpenRoot(s.root)
 	if err != nil {
 		return nil, err
 	}
 	current, err := root.Stat(".")
-	if err == nil && !os.SameFile(current, s.identity) {
+	if err == nil && !os.SameFile(current, identity) {
 		err = fmt.Errorf("%s is no longer the directory that was opened: mount its volume again, or restart the process", s.root)
 	}
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -72,4 +74,15 @@ func TestListRemovesTheEmptyDirectoriesOfAnInterruptedPut(t *testing.T) {
 	if entries, err := os.ReadDir(root); err != nil || len(entries) > 0 {
 		t.Errorf("the root has %v with err=%v, expected an empty directory", entries, err)
 	}
+}
+
+func TestOpenWhenAvailable(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(root, root))
+	store := OpenWhenAvailable(root)
+	_, err := store.ReadAt(t.Context(), "a", 0, 1)
+	require.Error(t, err)
+	require.NotErrorIs(t, err, objectstore.ErrNotFound)
+	require.NoError(t, os.Remove(root))
+	require.NoError(t, store.Put(t.Context(), "a", []byte{1}))
 }

@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// runWithTwoStores runs script once for each store as the one that fails, because only one of them receives each checkpoint first.
+func runWithTwoStores(t *testing.T, name string, script func(c *Cluster, failing, other *SiteStore)) {
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.WriteInterval = true, 4, 4, 200*time.Millisecond
+	for index := range 2 {
+		t.Run(fmt.Sprint(name, "/", index), func(t *testing.T) {
+			runScript(t, settings, func(c *Cluster) {
+				c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+				waitForFlushes(c)
+				script(c, c.SiteStores[index], c.SiteStores[1-index])
+			})
+		})
+	}
+}
+
+func listTreeObjects(store *SiteStore) []objectstore.ObjectInfo {
+	return slices.DeleteFunc(store.ListObjects(""), func(info objectstore.ObjectInfo) bool { return len(info.Name) < 17 || info.Name[16] != '/' })
+}
+
+// waitForFrees returns once the replicas may free a flush that follows the call.
+func waitForFrees(c *Cluster) {
+	waitForFlushes(c)
+	revision := c.GetState().Revision
+	c.WaitForState("a checkpoint has the flushes", func(state *cluster.State) bool { return state.Checkpointed.Revision >= revision })
+}
+
+func crashAllNodes(c *Cluster) {
+	for _, node := range c.Nodes {
+		node.Crash(100 * time.Millisecond)
+	}
+}
+
+func TestScenarioTwoStores(t *testing.T) {
+	const outage = 15 * time.Second
+	runWithTwoStores(t, "a takeover is released without a silent store, which then catches up", func(c *Cluster, failing, other *SiteStore) {
+		start, journal := c.Now(), c.GetState().ListOpenJournals()[0]
+		c.InterruptStore(failing, outage, true, c.Hosts...)
+		c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Name == journal.Node })].Crash(outage) // It runs the collector.
+		c.Sleep(100 * time.Millisecond)
+		for _, target := range c.workload.streams {
+			c.workload.startQuery(context.Background(), c.operator, c.FindOwner(target.rangeIndex).Name, target)
+		}
+		c.Sleep(maxScanDuration + 500*time.Millisecond) // The exclusion takes longer.
+		if stalled := c.describeStalledStream(func(s *stream) bool { return s.answeredAt <= start }); stalled != "" {
+			c.Fail("no query waits for the store", "%s", stalled)
+		}
+		c.WaitForState("the journal is released", func(state *cluster.State) bool { return state.Journals[journal.ID] == nil })
+		if elapsed, stall := c.Now()-start, c.GetMaxWriteLatency(start); elapsed > 8*time.Second || stall > 100*time.Millisecond {
+			c.Fail("nothing waits for the store", "the release took %v, and a write %v", elapsed, stall)
+		}
+		c.WaitForStore(failing, cluster.StoreSynchronized)
+		garbage := slices.DeleteFunc(listTreeObjects(failing), func(info objectstore.ObjectInfo) bool { return len(other.ListObjects(info.Name)) > 0 })
+		if len(garbage) == 0 {
+			c.Fail(checkReclamation, "no object was collected during the outage")
+		}
+		c.requireWithin(reclamationTimeout, checkReclamation, func() string {
+			if garbage = slices.DeleteFunc(garbage, func(info objectstore.ObjectInfo) bool { return len(failing.ListObjects(info.Name)) == 0 }); len(garbage) > 0 {
+				return fmt.Sprintf("the returned store still has %v", garbage)
+			}
+			return ""
+		})
+	})
+	runWithTwoStores(t, "the last store never leaves", func(c *Cluster, failing, other *SiteStore) {
+		c.InterruptStore(failing, outage, false, c.Hosts...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		c.InterruptStore(other, outage, false, c.Hosts...)
+		c.Sleep(outage - time.Second)
+		if c.getStoreState(other) != cluster.StoreSynchronized || c.getStoreState(failing) == cluster.StoreSynchronized {
+			c.Fail("only the complete store is synchronized", "%+v", c.GetState().Stores)
+		}
+	})
+	runWithTwoStores(t, "one node without access excludes no store", func(c *Cluster, failing, _ *SiteStore) {
+		before := c.GetState().Stores.Revision
+		c.InterruptStore(failing, outage, false, c.FindOwner(c.drawRange().Index).Host)
+		c.Sleep(outage)
+		if c.GetState().Stores.Revision != before {
+			c.Fail("the list is unchanged", "%+v", c.GetState().Stores)
+		}
+	})
+	runWithTwoStores(t, "all nodes start without one store", func(c *Cluster, failing, _ *SiteStore) {
+		crashAllNodes(c)
+		c.InterruptStore(failing, outage, true, c.Hosts...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		waitForFrees(c)
+	})
+	runWithTwoStores(t, "an emptied store is refilled", func(c *Cluster, failing, other *SiteStore) {
+		failing.isDamaged, c.Bucket = true, other.Bucket
+		failing.Empty()
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		c.WaitForStore(failing, cluster.StoreSynchronized)
+	})
+	runWithTwoStores(t, "a reverted store is refilled", func(c *Cluster, failing, other *SiteStore) {
+		earlier := failing.Clone()
+		waitForFrees(c)
+		crashAllNodes(c) // A checkpoint in transit would hide the reversion, which then counts as damage.
+		c.Sleep(50 * time.Millisecond)
+		failing.isDamaged, c.Bucket = true, other.Bucket
+		failing.Objects = earlier.Objects
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		c.WaitForStore(failing, cluster.StoreSynchronized)
+	})
+	runWithTwoStores(t, "damage in one store changes no answer", func(c *Cluster, failing, other *SiteStore) {
+		failing.isDamaged, c.Bucket = true, other.Bucket
+		for _, info := range listTreeObjects(failing) {
+			c.requireNoError(failing.Objects.Put(context.Background(), info.Name, make([]byte, choose(c.random, 1, info.Size))))
+		}
+		crashAllNodes(c)
+		c.WaitUntilServing()
+		waitForFrees(c)
+	})
+	runWithTwoStores(t, "a restore from a store that had left reports the loss", func(c *Cluster, failing, other *SiteStore) {
+		c.InterruptStore(failing, outage, false, listNodeHosts(c)...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		waitForFrees(c)
+		c.Sleep(rollbackTimeout)
+		c.LoseConfigStore(0)
+		c.InterruptStore(other, 2*time.Second, false, c.OperatorHost)
+		requireRefusedRestore(c, "the object store lacks the last flushes")
+		c.Sleep(2 * time.Second)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+	})
+	runWithTwoStores(t, "a rollback of etcd past an exclusion loses nothing", func(c *Cluster, failing, other *SiteStore) {
+		earlier := c.GetState()
+		c.InterruptStore(failing, 10*time.Second, false, c.Hosts...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		waitForFrees(c)
+		if !c.waitUntilRefused(earlier) {
+			c.Fail(checkProgress, "a replica has saved no checkpoint")
+		}
+		// The rolled-back cluster reaches only the store that lacks the freed flushes.
+		c.InterruptStore(failing, 0, false, c.Hosts...)
+		c.InterruptStore(other, 10*time.Second, false, c.Hosts...)
+		c.rollBackConfigStore(earlier)
+		c.Sleep(10 * time.Second)
+		c.restoreUntilSuccessful()
+		if c.isCollectionSuspended {
+			c.Fail("the restore is complete", "it has accepted a loss")
+		}
+	})
+}
+
+func TestScenarioSiteIsLostWithItsStore(t *testing.T) {
+	const downtime = 20 * time.Second
+	settings := MakeDefaultSettings()
+	settings.GroupSize, settings.NodeCount, settings.RangeCount, settings.StreamCount = 6, 4, 4, 4
+	settings.Sites = MakeThreeSites(6*time.Millisecond, 36*time.Millisecond, 40*time.Millisecond)
+	settings.Sites.WitnessCount, settings.Sites.HasSecondStore = 1, true
+	runScript(t, settings, func(c *Cluster) {
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+		waitForFlushes(c)
+		start := c.Now()
+		c.LoseSite(0, downtime)
+		c.InterruptStore(c.SiteStores[0], downtime, true, c.Hosts...)
+		c.WaitUntilServing()
+		waitForFrees(c)
+		if elapsed := c.Now() - start; elapsed > downtime/2 {
+			c.Fail(checkReclamation, "the first flushes were released after %v", elapsed)
+		}
+		c.SiteStores[0].Empty()
+	})
+}
+
+func listNodeHosts(c *Cluster) (hosts []*Host) {
+	for _, node := range c.Nodes {
+		hosts = append(hosts, node.Host)
+	}
+	return hosts
+}
