@@ -257,6 +257,7 @@ type Voter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Endpoint      string                 `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"` // The client address that it advertises. It is empty until the member has started.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +306,13 @@ func (x *Voter) GetName() string {
 	return ""
 }
 
+func (x *Voter) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
 var File_phasordb_v1_promotion_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_promotion_proto_rawDesc = "" +
@@ -333,10 +341,11 @@ const file_phasordb_v1_promotion_proto_rawDesc = "" +
 	"promotions\"8\n" +
 	"\n" +
 	"Membership\x12*\n" +
-	"\x06voters\x18\x01 \x03(\v2\x12.phasordb.v1.VoterR\x06voters\"3\n" +
+	"\x06voters\x18\x01 \x03(\v2\x12.phasordb.v1.VoterR\x06voters\"O\n" +
 	"\x05Voter\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04nameB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpointB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_promotion_proto_rawDescOnce sync.Once

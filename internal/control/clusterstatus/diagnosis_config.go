@@ -7,7 +7,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/promotion"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,7 +20,7 @@ func (o *observation) listFailedMembers() (endpoints []string) {
 }
 
 func isMemberDown(member configstore.MemberReport) bool {
-	return member.ReadError != nil && member.UsedBytes == 0 && member.Coordinator == nil // A member without a quorum still reports its size.
+	return member.ReadError != nil && member.UsedBytes == 0 // A member without a quorum still reports its size.
 }
 
 func (o *observation) listDownCoordinators() (addresses []string) {
@@ -41,11 +40,7 @@ func (o *observation) listDownCoordinators() (addresses []string) {
 
 // diagnoseQuorum reports whether the config store works.
 func (o *observation) diagnoseQuorum(problems *problemList, voters []series.VoterStatus) (isWorking bool) {
-	var reports []*pb.CoordinatorReport
-	for _, member := range o.members {
-		reports = append(reports, member.Coordinator)
-	}
-	if promotion.CheckSingleLineage(reports) != nil {
+	if promotion.CheckSingleLineage(configstore.ListReports(o.coordinators)) != nil {
 		problems.add(critical, "promoted_twice", "Stop every server of one part, and follow \"Both sites were promoted\" in docs/sites.md.",
 			"two parts of the cluster were promoted separately, so the nodes and replicas that reach both have stopped")
 		return false
@@ -59,7 +54,7 @@ func (o *observation) diagnoseQuorum(problems *problemList, voters []series.Vote
 	if unreachable := listUnreachableVoters(voters); len(unreachable) > 0 {
 		action = "Start " + strings.Join(unreachable, ", ") + ", or repair the network."
 	}
-	problems.add(critical, "config_store_unavailable", action+o.describePromotion(false),
+	problems.add(critical, "config_store_unavailable", action+o.describePromotion(voters),
 		"no config store member (%s) completes a read, so takeovers and flushes wait and this status may be stale", strings.Join(failed, ", "))
 	return false
 }

@@ -24,6 +24,7 @@ type ConfigStore interface {
 	Snapshot() *cluster.State
 	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
 	ProbeMembers(context.Context) []configstore.MemberReport
+	DescribeCoordinators(context.Context) []configstore.CoordinatorAnswer
 	ReadRegistry(context.Context) (*configstore.Registry, error)
 }
 
@@ -38,12 +39,13 @@ type Dependencies struct {
 
 // observation is the input of a status. A server that did not answer has no entry in the maps.
 type observation struct {
-	now      time.Time
-	state    *cluster.State
-	members  []configstore.MemberReport
-	registry *configstore.Registry // It is nil if the config store did not answer.
-	nodes    map[cluster.JournalID]*pb.NodeStatus
-	replicas map[cluster.ReplicaID]*pb.ReplicaStatus
+	now          time.Time
+	state        *cluster.State
+	members      []configstore.MemberReport
+	coordinators []configstore.CoordinatorAnswer
+	registry     *configstore.Registry // It is nil if the config store did not answer.
+	nodes        map[cluster.JournalID]*pb.NodeStatus
+	replicas     map[cluster.ReplicaID]*pb.ReplicaStatus
 	// isRunning covers the coordinators, and the nodes without an open journal.
 	isRunning map[configstore.Registration]bool
 }
@@ -91,7 +93,7 @@ func probeWithoutState(ctx context.Context, dependencies Dependencies) series.Cl
 	ctx, cancel := dependencies.Scheduler.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	o := newObservation(cluster.NewState(0, 0))
-	o.members = dependencies.ConfigStore.ProbeMembers(ctx)
+	o.probeConfigStore(ctx, dependencies)
 	status := series.ClusterStatus{Stale: true, Voters: o.listVoters(), DownCoordinators: o.listDownCoordinators()}
 	var problems problemList
 	if o.diagnoseQuorum(&problems, status.Voters) {
@@ -126,7 +128,7 @@ func observeCluster(ctx context.Context, dependencies Dependencies, registry *co
 	o := newObservation(store.Snapshot())
 	o.now, o.registry = scheduler.Now(), registry
 	probes := []func(){
-		func() { o.members = store.ProbeMembers(probeContext) },
+		func() { o.probeConfigStore(probeContext, dependencies) },
 		func() { o.nodes = peer.PollNodes(probeContext, scheduler, dependencies.Network, o.state) },
 		func() { o.probeReplicas(probeContext, dependencies) },
 		func() {
@@ -146,6 +148,13 @@ func observeCluster(ctx context.Context, dependencies Dependencies, registry *co
 		o.state = removeReplayedSlices(o.state, o.nodes)
 	}
 	return o
+}
+
+func (o *observation) probeConfigStore(ctx context.Context, dependencies Dependencies) {
+	store := dependencies.ConfigStore
+	descriptions := task.StartCalls(dependencies.Scheduler, 1, func(int) []configstore.CoordinatorAnswer { return store.DescribeCoordinators(ctx) })
+	o.members = store.ProbeMembers(ctx)
+	_, o.coordinators = descriptions.Next()
 }
 
 func (o *observation) probeReplicas(ctx context.Context, dependencies Dependencies) {

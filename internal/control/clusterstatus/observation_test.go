@@ -15,6 +15,10 @@ import (
 // laggingStore has a mirror that advances to nextRevision when it is awaited. The config store is at revision 2.
 type laggingStore struct{ revision, nextRevision int64 }
 
+func (*laggingStore) DescribeCoordinators(context.Context) []configstore.CoordinatorAnswer {
+	return nil
+}
+
 func (*laggingStore) IsLoaded() bool { return true }
 
 func (s *laggingStore) Snapshot() *cluster.State { return &cluster.State{Revision: s.revision} }

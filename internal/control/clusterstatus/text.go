@@ -116,7 +116,7 @@ func printVoters(printLine linePrinter, voters []series.VoterStatus) {
 
 var (
 	failureDescriptions = map[string]string{
-		series.FailureMachine: "a machine", series.FailureSite: "a site", series.FailureSiteAndMachine: "a site and one more machine",
+		series.FailureMachine: "a machine is", series.FailureSite: "a site is", series.FailureSiteAndMachine: "a site and one more machine are",
 	}
 	outcomeDescriptions = map[series.Outcome]string{
 		series.OutcomeContinues:     "service continues",
@@ -138,7 +138,7 @@ func printSummary(printLine linePrinter, status *series.ClusterStatus) {
 		if tolerance.Reason != "" {
 			outcome += " (" + tolerance.Reason + ")"
 		}
-		printLine("If %s is lost now, %s.", failureDescriptions[tolerance.Failure], outcome)
+		printLine("If %s lost now, %s.", failureDescriptions[tolerance.Failure], outcome)
 	}
 	if status.Retention > 0 {
 		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))

@@ -6,44 +6,37 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/promotion"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
-// listCoordinatorReports returns the reports of the members that answer, and serve this config store.
-func (o *observation) listCoordinatorReports() (reports []*pb.CoordinatorReport) {
-	for _, member := range o.members {
-		if member.Coordinator != nil && !member.IsDiverged {
-			reports = append(reports, member.Coordinator)
-		}
-	}
-	return reports
+// listOwnCoordinators returns the members that answer, and serve this config store.
+func (o *observation) listOwnCoordinators() []configstore.CoordinatorAnswer {
+	return slices.DeleteFunc(slices.Clone(o.coordinators), func(answer configstore.CoordinatorAnswer) bool {
+		return slices.ContainsFunc(o.members, func(member configstore.MemberReport) bool {
+			return member.IsDiverged && member.Endpoint == answer.Endpoint()
+		})
+	})
 }
 
-// findMembership returns etcd's own list of voters, which can differ from the endpoints. It is nil if no member reports one.
-func (o *observation) findMembership() *pb.Membership {
-	var newest *pb.CoordinatorReport
-	for _, member := range o.members {
-		report := member.Coordinator
-		if member.ReadError == nil && report != nil {
-			return promotion.GetLastMembership(report)
-		}
-		if !member.IsDiverged && cmp.Or(cmp.Compare(report.GetTerm(), newest.GetTerm()), cmp.Compare(report.GetIndex(), newest.GetIndex())) >= 0 {
-			newest = cmp.Or(report, newest)
-		}
-	}
-	return promotion.GetLastMembership(newest)
-}
-
+// listVoters follows the newest of etcd's own lists, which can differ from the endpoints.
 func (o *observation) listVoters() (voters []series.VoterStatus) {
-	for _, voter := range o.findMembership().GetVoters() {
-		status := series.VoterStatus{Name: cmp.Or(voter.Name, fmt.Sprintf("%x", voter.Member)), State: series.VoterUnreachable}
-		index := slices.IndexFunc(o.members, func(member configstore.MemberReport) bool { return member.Coordinator.GetMember() == voter.Member })
-		if index >= 0 {
-			report := o.members[index].Coordinator
-			status.Endpoint, status.Location, status.State = o.members[index].Endpoint, report.Location, series.VoterWaiting
+	answers := o.listOwnCoordinators()
+	var newest *pb.CoordinatorReport
+	for _, answer := range answers {
+		report := answer.Report
+		if cmp.Or(cmp.Compare(len(report.Promotions), len(newest.GetPromotions())), cmp.Compare(report.Index, newest.GetIndex())) >= 0 {
+			newest = report
+		}
+	}
+	for _, voter := range newest.GetLastMembership().GetVoters() {
+		status := series.VoterStatus{Name: cmp.Or(voter.Name, fmt.Sprintf("%x", voter.Member)), Endpoint: voter.Endpoint, State: series.VoterUnreachable}
+		if index := slices.IndexFunc(answers, func(answer configstore.CoordinatorAnswer) bool { return answer.Report.Member == voter.Member }); index >= 0 {
+			report := answers[index].Report
+			status.Endpoint, status.Location, status.State = answers[index].Endpoint(), report.Location, series.VoterWaiting
 			if report.IsRunning {
 				status.State = series.VoterRunning
 			}
@@ -66,19 +59,22 @@ func listUnreachableVoters(voters []series.VoterStatus) (names []string) {
 // diagnoseVoters finds the voters for which no failed endpoint accounts, such as coordinators that were only dropped from --etcd.
 func (o *observation) diagnoseVoters(problems *problemList, voters []series.VoterStatus) {
 	if unreachable := listUnreachableVoters(voters); len(unreachable) > len(o.listFailedMembers()) {
-		problems.add(warning, "voter_not_in_endpoints",
-			"Add each running coordinator to --etcd. Remove each retired one with `phasordb forget --coordinator NAME`.",
-			"the config store has %d voters, of which these answer at no address in --etcd: %s", len(voters), strings.Join(unreachable, ", "))
+		problems.add(warning, "coordinator_unreachable",
+			"Start each one, or remove it for good with `phasordb remove --coordinator NAME`.",
+			"the config store has %d voters, of which these do not answer: %s", len(voters), strings.Join(unreachable, ", "))
 	}
 }
 
-// describePromotion returns the sentence with the command that resumes service, or the empty string if the servers that answer do not suffice.
-func (o *observation) describePromotion(hasQuorum bool) string {
-	needsAttestation := false
+// describePromotion returns the sentence with the command that resumes service, or the empty string if the servers
+// that answer do not suffice. stoppedVoters has the voters of a config store that completes no read, or is nil.
+func (o *observation) describePromotion(stoppedVoters []series.VoterStatus) string {
+	answers, hasQuorum, needsAttestation := o.listOwnCoordinators(), o.registry != nil, false
 	if !hasQuorum {
-		reports := o.listCoordinatorReports()
+		reports := configstore.ListReports(answers)
 		plan, err := promotion.PlanCoordinators(reports)
-		if err != nil || slices.ContainsFunc(reports, func(report *pb.CoordinatorReport) bool { return report.Address == "" }) {
+		running := slices.DeleteFunc(slices.Clone(stoppedVoters), func(voter series.VoterStatus) bool { return voter.State != series.VoterRunning })
+		isExternal := slices.ContainsFunc(reports, func(report *pb.CoordinatorReport) bool { return report.Address == "" })
+		if err != nil || isExternal || len(running) >= cluster.Majority(len(stoppedVoters)) { // A running majority only needs an election.
 			return ""
 		}
 		needsAttestation = len(plan.Restarted) > 0
@@ -89,8 +85,8 @@ func (o *observation) describePromotion(hasQuorum bool) string {
 		return ""
 	}
 	var endpoints []string
-	for _, member := range o.members {
-		endpoints = append(endpoints, member.Endpoint)
+	for _, answer := range answers {
+		endpoints = append(endpoints, answer.Endpoint())
 	}
 	condition, flags := "are lost, and nobody promotes them", ""
 	if needsAttestation || err != nil || len(plan.Restarted) > 0 {

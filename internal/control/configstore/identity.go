@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 // ErrReplaced means that the endpoints no longer continue the history that the mirror shows.
@@ -84,7 +85,9 @@ func (h *history) acceptPromotions(entries ...*mvccpb.KeyValue) bool {
 	if decodePromotions(entries).Compare(decodePromotions([]*mvccpb.KeyValue{h.clusterEntry})) != lineage.Diverged {
 		return true
 	}
-	slog.Error("stopping", "error", lineage.ErrPromotedTwice)
+	if !task.TryReceive(h.replaced) {
+		slog.Error("an endpoint serves another config store", "error", lineage.ErrPromotedTwice)
+	}
 	h.markReplaced()
 	return false
 }

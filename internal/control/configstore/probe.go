@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -23,31 +22,19 @@ type MemberReport struct {
 	HasNoSpaceAlarm, HasCorruptionAlarm bool
 	// UsedBytes omits the free pages of the database. QuotaBytes is 0 before etcd 3.6.
 	UsedBytes, QuotaBytes int64
-	// Coordinator needs no quorum. It is nil if the endpoint does not answer.
-	Coordinator *pb.CoordinatorReport
 }
 
 // ProbeMembers returns a report for each endpoint.
 func (s *Store) ProbeMembers(ctx context.Context) []MemberReport {
 	reports := make([]MemberReport, len(s.pool.members))
 	probes := task.StartCalls(s.scheduler, len(reports), func(index int) MemberReport {
-		description := task.StartCalls(s.scheduler, 1, func(int) *pb.CoordinatorReport { return describeMember(ctx, s.pool.members[index]) })
-		report := probeMember(ctx, s.scheduler, s.pool.getCheckedMember(index))
-		_, report.Coordinator = description.Next()
-		return report
+		return probeMember(ctx, s.scheduler, s.pool.getCheckedMember(index))
 	})
 	for range reports {
 		index, report := probes.Next()
 		reports[index] = report
 	}
 	return reports
-}
-
-func describeMember(ctx context.Context, member etcd.Member) (report *pb.CoordinatorReport) {
-	if coordinator, isCoordinator := member.(etcd.Coordinator); isCoordinator {
-		report, _ = coordinator.Describe(ctx) // It is nil after an error.
-	}
-	return report
 }
 
 func probeMember(ctx context.Context, scheduler task.Scheduler, member etcd.Member) MemberReport {
@@ -80,16 +67,6 @@ func (s *Store) GetMemberStatus(ctx context.Context, index int) (*etcdserverpb.S
 // WaitForQuorum returns once a linearizable read succeeds, whether or not a cluster exists.
 func (s *Store) WaitForQuorum(ctx context.Context) error {
 	return s.pool.retryAdvisory(ctx, "read from the config store", checkQuorum)
-}
-
-// ListCoordinators returns the members that can describe themselves without a quorum.
-func (s *Store) ListCoordinators() (coordinators []etcd.Coordinator) {
-	for _, member := range s.pool.members {
-		if coordinator, isCoordinator := member.(etcd.Coordinator); isCoordinator {
-			coordinators = append(coordinators, coordinator)
-		}
-	}
-	return coordinators
 }
 
 // IsLoaded reports whether Snapshot may be called.

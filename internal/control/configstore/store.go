@@ -22,6 +22,7 @@ type Store struct {
 	snapshots *publisher
 	mirror    *mirror
 	writers   *writerPool
+	unlisted  *unlistedMembers
 	migrate   Migration // It is nil outside a server.
 	// checkpointDuration is the time.Duration of the last checkpoint of AdvanceCheckpointedRevision.
 	checkpointDuration atomic.Int64
@@ -40,6 +41,7 @@ func Open(scheduler task.Scheduler, connect etcd.Connector) (*Store, error) {
 		scheduler: scheduler,
 		connect:   connect,
 		history:   newHistory(),
+		unlisted:  &unlistedMembers{byEndpoint: map[string]etcd.Coordinator{}},
 		writers:   &writerPool{scheduler: scheduler},
 		snapshots: &publisher{scheduler: scheduler},
 	}
@@ -62,6 +64,7 @@ func (s *Store) Redial() (*Store, error) {
 // Close ends the mirror and the connections.
 func (s *Store) Close() {
 	s.cancel()
+	s.unlisted.closeAll()
 	for _, member := range s.pool.members {
 		member.Close()
 	}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 // CoordinatorPlan says how the config store can continue.
@@ -26,7 +26,7 @@ type CoordinatorPlan struct {
 	Restarted []string
 }
 
-// PlanCoordinators takes the reports of the members that answer. It performs no I/O.
+// PlanCoordinators takes one report of each member that answers. It performs no I/O.
 //
 // A committed entry is on a majority of the voters. If the survivors have one member of every majority, the newest
 // of their logs has that entry, by the same argument as for an election in Raft.
@@ -43,7 +43,7 @@ func PlanCoordinators(reports []*pb.CoordinatorReport) (*CoordinatorPlan, error)
 	})}
 	needsRestarted := false
 	for _, membership := range plan.Newest.Memberships {
-		survivors := slices.DeleteFunc(slices.Clone(voters), func(report *pb.CoordinatorReport) bool { return !HasVoter(membership, report.Member) })
+		survivors := slices.DeleteFunc(slices.Clone(voters), func(report *pb.CoordinatorReport) bool { return !membership.HasVoter(report.Member) })
 		voterCount := len(membership.Voters)
 		if len(survivors) < cluster.IntersectingQuorum(voterCount) {
 			return nil, fmt.Errorf("%w: %d of the %d voters of the config store answer with their disks (%s), expected at least %d",
@@ -70,27 +70,12 @@ func CheckSingleLineage(reports []*pb.CoordinatorReport) error {
 	return nil
 }
 
-// HasVoter reports whether the etcd member with the ID member votes in membership, which may be nil.
-func HasVoter(membership *pb.Membership, member uint64) bool {
-	return slices.ContainsFunc(membership.GetVoters(), func(voter *pb.Voter) bool { return voter.Member == member })
-}
-
-// GetLastMembership returns nil for an empty or damaged disk.
-func GetLastMembership(report *pb.CoordinatorReport) *pb.Membership {
-	if len(report.GetMemberships()) == 0 {
-		return nil
-	}
-	return report.Memberships[len(report.Memberships)-1]
-}
-
 // listVotersOfLargestCluster omits a disk from before a restore, whose log does not compare with the others.
-// It also omits a second report of one member, as from an endpoint that is listed twice.
 func listVotersOfLargestCluster(reports []*pb.CoordinatorReport) (largest []*pb.CoordinatorReport) {
 	byCluster := map[uint64][]*pb.CoordinatorReport{}
 	for _, report := range reports {
 		voters := byCluster[report.EtcdCluster]
-		isRepeated := slices.ContainsFunc(voters, func(other *pb.CoordinatorReport) bool { return other.Member == report.Member })
-		if HasVoter(GetLastMembership(report), report.Member) && !isRepeated {
+		if report.GetLastMembership().HasVoter(report.Member) {
 			voters = append(voters, report)
 		}
 		if byCluster[report.EtcdCluster] = voters; len(voters) > len(largest) {
@@ -111,45 +96,23 @@ func listNames(reports []*pb.CoordinatorReport) (names []string) {
 	return names
 }
 
-// survivor is a coordinator that has answered.
-type survivor struct {
-	etcd.Coordinator
-	report *pb.CoordinatorReport
-}
+type survivor = configstore.CoordinatorAnswer
 
-// describeCoordinators returns those of coordinators that answer within probeTimeout.
-func (p *promoter) describeCoordinators(ctx context.Context, coordinators []etcd.Coordinator) (survivors []survivor) {
+// findSurvivors asks repeatedly, because a coordinator that has just started answers only after a second.
+func (p *promoter) findSurvivors(ctx context.Context) (survivors []survivor) {
 	ctx, cancel := p.Scheduler.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	reports := make([]*pb.CoordinatorReport, len(coordinators))
-	calls := task.StartCalls(p.Scheduler, len(coordinators), func(index int) (report *pb.CoordinatorReport) {
-		for ok := true; ok && report == nil; ok = report == nil && p.Scheduler.Sleep(ctx, pollInterval) {
-			report, _ = coordinators[index].Describe(ctx) // It is nil after an error.
-		}
-		return report
-	})
-	for range coordinators {
-		index, report := calls.Next()
-		reports[index] = report
-	}
-	for index, report := range reports {
-		if report != nil {
-			survivors = append(survivors, survivor{coordinators[index], report})
+	for ok := true; ok; ok = p.Scheduler.Sleep(ctx, pollInterval) {
+		if answers := p.ConfigStore.DescribeCoordinators(ctx); len(answers) >= len(survivors) {
+			survivors = answers
 		}
 	}
 	return survivors
 }
 
-func listReports(survivors []survivor) (reports []*pb.CoordinatorReport) {
-	for _, next := range survivors {
-		reports = append(reports, next.report)
-	}
-	return reports
-}
-
 // planCoordinators refuses a plan that needs an attestation which the operator has not given.
 func (p *promoter) planCoordinators(survivors []survivor) (*CoordinatorPlan, error) {
-	plan, err := PlanCoordinators(listReports(survivors))
+	plan, err := PlanCoordinators(configstore.ListReports(survivors))
 	if err == nil && len(plan.Restarted) > 0 && !p.config.AttestsDisks {
 		return nil, newAttestationError("coordinator", plan.Restarted)
 	}
@@ -159,7 +122,7 @@ func (p *promoter) planCoordinators(survivors []survivor) (*CoordinatorPlan, err
 // promoteCoordinators gives the config store a quorum among survivors.
 func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor) error {
 	for _, next := range survivors {
-		if next.report.Address == "" {
+		if next.Report.Address == "" {
 			return fmt.Errorf("the config store has no quorum, and %s is an external etcd or a coordinator of release 0.4.0: "+
 				"give it a quorum first, as the runbook describes", next.Endpoint())
 		}
@@ -174,17 +137,15 @@ func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor
 		return err
 	}
 	// A member drops its fence when it joins a quorum. Only a second reading shows that all had one at the same time.
-	var coordinators []etcd.Coordinator
-	for _, next := range survivors {
-		coordinators = append(coordinators, next.Coordinator)
+	if err := p.runStep(ctx, "read", survivors, nil, nil, isFenced); err != nil {
+		return err
 	}
-	survivors = slices.DeleteFunc(p.describeCoordinators(ctx, coordinators), func(next survivor) bool { return !isFenced(next.report) })
 	plan, err := p.planCoordinators(survivors)
 	if err != nil {
 		return fmt.Errorf("after the coordinators had stopped voting: %w", err)
 	}
 	request.IsMinority = plan.IsMinority
-	newest := slices.DeleteFunc(survivors, func(next survivor) bool { return next.report != plan.Newest })
+	newest := slices.DeleteFunc(survivors, func(next survivor) bool { return next.Report != plan.Newest })
 	if err := p.runStep(ctx, "promote", newest, etcd.Coordinator.Promote, request, (*pb.CoordinatorReport).GetIsRunning); err != nil {
 		return err
 	}
@@ -192,7 +153,8 @@ func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor
 	return nil
 }
 
-// runStep sends request to each of targets until one call has succeeded, and waits until the target's report satisfies isDone.
+// runStep calls send, unless that is nil, for each of targets until one call has succeeded.
+// It replaces the report of each target by a later one that satisfies isDone.
 func (p *promoter) runStep(
 	ctx context.Context, operation string, targets []survivor,
 	send func(etcd.Coordinator, context.Context, *pb.PromotionRequest) error, request *pb.PromotionRequest, isDone func(*pb.CoordinatorReport) bool,
@@ -200,13 +162,14 @@ func (p *promoter) runStep(
 	ctx, cancel := p.Scheduler.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	return p.Scheduler.ForEach(ctx, len(targets), len(targets), func(ctx context.Context, index int) error {
-		target, isSent := targets[index], false
+		target, isSent := &targets[index], send == nil
 		for ok := true; ok; ok = p.Scheduler.Sleep(ctx, pollInterval) {
 			if report, err := target.Describe(ctx); err == nil && isDone(report) {
+				target.Report = report
 				return nil
 			}
 			isSent = isSent || send(target.Coordinator, ctx, request) == nil
 		}
-		return fmt.Errorf("%s coordinator %s: no result within %v; read its log, and run the command again", operation, target.report.Name, stepTimeout)
+		return fmt.Errorf("%s coordinator %s: no result within %v; read its log, and run the command again", operation, target.Report.Name, stepTimeout)
 	})
 }

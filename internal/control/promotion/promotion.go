@@ -82,9 +82,9 @@ func (p *promoter) run(ctx context.Context) error {
 		defer cancel()
 		return p.ConfigStore.WaitForQuorum(ctx)
 	})
-	survivors := p.describeCoordinators(ctx, p.ConfigStore.ListCoordinators())
+	survivors := p.findSurvivors(ctx)
 	_, quorumError := quorum.Next()
-	if err := CheckSingleLineage(listReports(survivors)); err != nil {
+	if err := CheckSingleLineage(configstore.ListReports(survivors)); err != nil {
 		return err
 	}
 	if quorumError != nil && len(survivors) == 0 {

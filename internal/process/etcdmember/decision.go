@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 // diskState describes the disk of a member whose etcd has not started.
@@ -39,7 +40,8 @@ type peerState struct {
 	Members []memberRecord
 	IsVoter bool
 	// ClusterID is the etcd cluster of a running member.
-	ClusterID uint64
+	ClusterID  uint64
+	Promotions lineage.Promotions
 }
 
 // getClusterID returns zero if the etcd cluster is unknown. peer may be nil.

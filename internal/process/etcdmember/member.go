@@ -48,6 +48,8 @@ type Config struct {
 	// OnLeaderChange is called whenever the member learns of a new leader.
 	OnLeaderChange func()
 
+	// supervisor is nil unless StartSupervised runs the member.
+	supervisor *supervisor
 	// diskMeter defaults to one that measures the real disk.
 	diskMeter *diskMeter
 	// waitForExit defaults to the function of that name.
@@ -107,11 +109,15 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	if config.waitForExit != nil {
 		monitor.waitForExit = config.waitForExit
 	}
-	settings.ServiceRegister = func(server *grpc.Server) { registerService(server, monitor, meter) }
+	settings.ServiceRegister = func(server *grpc.Server) {
+		registerService(server, monitor, meter)
+		config.supervisor.registerService(server)
+	}
 	member, err = s.startEtcd(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd member %q in %s: %w", config.Name, config.DataDirectory, err)
 	}
+	config.supervisor.setServer(s, member.Server)
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		err := errors.New("the etcd member stopped")

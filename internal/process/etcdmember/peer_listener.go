@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -16,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"google.golang.org/grpc"
 
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
@@ -75,13 +77,16 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		logOutput = log.Writer() // It names refused certificates.
 	}
 	gate := &peerGate{opened: make(chan struct{})}
-	s.stopPeerServer = servePeers(listener, gate, logOutput)
+	s.stopPeerServer = servePeers(listener, s.supervisor.addPromotionsHeader(gate), logOutput)
 	settings.ListenPeerUrls = nil
+	requests := newRequestGate()
+	settings.GRPCAdditionalServerOptions = append(slices.Clip(settings.GRPCAdditionalServerOptions), grpc.ChainUnaryInterceptor(requests.intercept))
 	member, err := embed.StartEtcd(&settings)
 	if err != nil {
 		s.stopPeerServer()
 		return nil, err
 	}
+	requests.closeWith(member.Server)
 	// A joining etcd takes its ID from the first member that answers, and one that lags can list a removed ID
 	// at this address. Raft would panic at a deposed leader's heartbeat for that ID, because the log is empty.
 	if id := uint64(member.Server.MemberID()); !settings.IsNewCluster() && id != s.unusedID {
@@ -89,7 +94,7 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		s.stopPeerServer()
 		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
 	}
-	gate.open(donor{member.Server, s.DataDirectory}.wrapHandler(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)))
+	gate.open(requests.wrapPeerHandler(donor{member.Server, s.DataDirectory}.wrapHandler(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))))
 	return member, nil
 }
 

@@ -26,12 +26,12 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 	if err != nil {
 		return nil, err
 	}
-	return servePeers(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	return servePeers(listener, s.supervisor.addPromotionsHeader(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(waitingStatus)
 		state := inspect()
 		state.Name, state.PeerURL = s.Name, s.getPeerURL()
 		_ = json.NewEncoder(writer).Encode(state)
-	}), log.Writer()), nil
+	})), log.Writer()), nil
 }
 
 // probePeers returns the state of every member, with disk for this one and nil for no answer. That includes the voters
@@ -112,7 +112,7 @@ func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerSt
 		return nil
 	}
 	defer response.Body.Close()
-	state := peerState{PeerURL: peerURL}
+	state := peerState{PeerURL: peerURL, Promotions: parsePromotionsHeader(response.Header)}
 	var document any = &state.Members
 	if response.StatusCode == waitingStatus {
 		document = &state.Disk

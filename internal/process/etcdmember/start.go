@@ -33,7 +33,9 @@ const (
 // startEtcd retries a join, which fails if another member joins at the same time.
 func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	for {
+		stopServing := s.supervisor.serveWhileWaiting(ctx, s.settings.ListenClientUrls[0].Host)
 		settings, err := s.prepareStart(ctx)
+		stopServing()
 		if err != nil {
 			return nil, err
 		}
@@ -97,12 +99,15 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	}
 	var recoveryError error
 	for ok, nextRecovery := true, time.Now(); ok; ok = task.System.Sleep(ctx, retryDelay) {
-		peers := s.probePeers(ctx, disk)
+		peers := s.supervisor.discountOtherLineages(s.Name, s.probePeers(ctx, disk))
 		next, reason := chooseAction(s.Name, peers)
-		if donorURLs := listDonorURLs(peers); next != actionJoin && donorURLs != nil && time.Now().After(nextRecovery) {
+		if donorURLs := listDonorURLs(peers); next != actionJoin && donorURLs != nil && !s.supervisor.isFenced() && time.Now().After(nextRecovery) {
 			if recoveryError = s.recoverDisk(ctx, donorURLs, disk.raftTerm); recoveryError == nil {
 				stopServing() // The peers must not rank the discarded disk.
-				return &settings, installCopy(s.DataDirectory)
+				if err := installCopy(s.DataDirectory); err != nil {
+					return nil, err
+				}
+				return &settings, s.supervisor.recordJoin(peers[s.Name])
 			}
 			nextRecovery = time.Now().Add(recoveryRetryDelay)
 			continue // The answers are outdated by now.
@@ -111,7 +116,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Warn("an operator attested that the etcd member's disk is intact")
 			next = actionResume
 		}
-		switch next {
+		switch next, reason = s.supervisor.applyFence(next, reason); next {
 		case actionCreate:
 			slog.Info("creating the config store, because every member's disk is empty")
 			settings.InitialClusterToken = rand.Text() // No earlier config store has the same IDs.
@@ -120,11 +125,14 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
+			own := peers[s.Name]
 			peers = discountForeignMembers(peers)
 			settings.InitialCluster, err = s.addLearner(ctx, peers, func() error {
 				err := s.discardDiskForJoin(peers)
-				disk = inspectDisk(s.DataDirectory)
-				return err
+				if disk = inspectDisk(s.DataDirectory); err != nil {
+					return err
+				}
+				return s.supervisor.recordJoin(own)
 			})
 			if err == nil {
 				slog.Info("joining the config store as a learner")

@@ -39,6 +39,8 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 		OpenConfigStore: env.Config.Redial,
 		OnLoad: func(ctx context.Context, store *configstore.Store) {
 			forwardAuditLog(env, store)
+			env.ServeStatusOf(store)
+			defer env.ServeStatusOf(env.Config)
 			env.SetReady()
 			go clusterstatus.WatchServers(ctx, newStatusDependencies(env.Dialer, store), store.RecordServerEvents)
 			go finalizeAutomatically(ctx, env, store, config.FinalizationDelay)
@@ -51,7 +53,7 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 	})
 	if config.Etcd != nil {
 		config.Etcd.OnLeaderChange = component.RetryConfigStoreRequests
-		stopEtcd, err := etcdmember.Start(ctx, *config.Etcd, env.Policy, stop)
+		stopEtcd, err := etcdmember.StartSupervised(ctx, *config.Etcd, etcdmember.Identity{Address: env.Address, Location: env.Location}, env.Policy, stop)
 		if err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ type Environment struct {
 
 	listener     net.Listener
 	metrics      *prometheus.Registry
-	statusMux    *http.ServeMux
+	statusMux    atomic.Pointer[http.ServeMux]
 	checkHealth  func(context.Context) error // It may be nil.
 	isReady      atomic.Bool
 	isStopping   atomic.Bool
@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	env.Dialer.BindCluster(env.Config.ClusterID)
 	env.Audit = audit.NewLog(env.Address)
 	env.registerOperationalHandlers()
-	env.statusMux = env.newStatusMux()
+	env.ServeStatusOf(env.Config)
 
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()

@@ -5,16 +5,18 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/clusterstatus"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
-// newStatusMux serves the status on a server that has no API for it: a replica, a coordinator, or a node that waits for the config store.
-func (e *Environment) newStatusMux() *http.ServeMux {
+// ServeStatusOf serves the status from store on a server that has no API for it: a replica, a coordinator,
+// or a node that waits for the config store. The default is Config.
+func (e *Environment) ServeStatusOf(store *configstore.Store) {
 	service := clusterstatus.NewService(clusterstatus.Dependencies{
-		Scheduler: task.System, Network: peer.NewNetwork(e.Dialer), ConfigStore: e.Config, CheckHealth: e.Dialer.CheckHealth,
+		Scheduler: task.System, Network: peer.NewNetwork(e.Dialer), ConfigStore: store, CheckHealth: e.Dialer.CheckHealth,
 	}, e.Address)
 	mux := http.NewServeMux()
 	mux.Handle(pbconnect.NewStatusServiceHandler(service, transport.PublicHandlerOptions()))
@@ -26,7 +28,7 @@ func (e *Environment) newStatusMux() *http.ServeMux {
 		}
 		httpreply.WriteJSON(writer, http.StatusOK, status)
 	})
-	return mux
+	e.statusMux.Store(mux)
 }
 
 // serveOwnStatus reports whether request is for the status, and the role has no handler for it.
@@ -37,6 +39,6 @@ func (e *Environment) serveOwnStatus(writer http.ResponseWriter, request *http.R
 	if _, pattern := e.Mux.Handler(request); pattern != "" {
 		return false
 	}
-	e.statusMux.ServeHTTP(writer, request)
+	e.statusMux.Load().ServeHTTP(writer, request)
 	return true
 }

@@ -98,12 +98,12 @@ func (n *Node) GetGroupTime() time.Time {
 	return n.scheduler.Now()
 }
 
-// runClockSampler records the wall clock of one member of group in clock, until ctx ends.
-func (n *Node) runClockSampler(ctx context.Context, clock *groupClock, group string, member int) {
+// runClockSampler records the wall clock of one voter of journal in clock, until ctx ends.
+func (n *Node) runClockSampler(ctx context.Context, clock *groupClock, journal *cluster.Journal, member int) {
 	for retryDelay := minClockRetryDelay; ctx.Err() == nil; retryDelay = min(2*retryDelay, maxClockRetryDelay) {
 		state, delay := n.configStore.Snapshot(), retryDelay
 		callContext, cancel := n.scheduler.WithTimeout(ctx, clockSampleInterval)
-		if members := state.ListMembers(group); member < len(members) {
+		if members := state.ListVoters(journal); member < len(members) {
 			if status, err := n.groups.GetStatus(callContext, state, members[member].ID); err == nil {
 				clock.recordSample(member, status.Time)
 				delay = clockSampleInterval

@@ -60,7 +60,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 		OnSealed: inc.stop, MakeHealthReport: inc.health.MakeReport, MaxSegmentBytes: n.config.MaxSegmentBytes,
 		WrapCompletions: n.channels.GroupResponses, IsRecorded: n.addresses.isRecorded,
 	})
-	memberCount := len(n.configStore.Snapshot().ListMembers(journal.Group))
+	memberCount := len(n.configStore.Snapshot().ListVoters(journal))
 	inc.clock = newGroupClock(n.scheduler, memberCount)
 	n.connectComponents(inc)
 
@@ -78,7 +78,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	n.maintenance.StartForJournal(inc.ctx, inc)
 	for member := range memberCount {
 		n.scheduler.Go(func() { n.holdPresence(inc.ctx, journal, member) })
-		n.scheduler.Go(func() { n.runClockSampler(inc.ctx, inc.clock, journal.Group, member) })
+		n.scheduler.Go(func() { n.runClockSampler(inc.ctx, inc.clock, journal, member) })
 	}
 	return inc
 }

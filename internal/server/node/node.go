@@ -320,7 +320,7 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 		return nil, err
 	}
 	n.announcedGroup, n.announcedRevision = journal.Group, state.Revision
-	journal.Location = n.config.Location
+	journal.Location, journal.NonVoters = n.config.Location, state.GetExcludedMembers(journal.Group)
 	n.configStore.SetOwner(id)
 	if err := n.configStore.Commit(ctx, state, []cluster.Step{{Journal: &journal}}); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/journal/group"
@@ -225,7 +226,11 @@ func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
 		}
 		return nil, diskid.Remove(r.directory)
 	}
-	if err := cmp.Or(state.CheckSucceeds(saved), r.checkStoredRefusal(state, saved)); err != nil {
+	err = cmp.Or(state.CheckSucceeds(saved), r.checkStoredRefusal(state, saved))
+	if errors.Is(err, lineage.ErrPromotedTwice) {
+		return nil, errors.New("this disk belongs to a part of the cluster that was promoted separately; empty its directory to give up the writes of that part")
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w; run 'phasordb restore'", err)
 	}
 	return saved, r.checkStoredEpochs(state)

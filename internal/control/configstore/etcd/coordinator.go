@@ -17,6 +17,9 @@ const (
 // Coordinator is the part of a Member that needs no quorum.
 type Coordinator interface {
 	Endpoint() string
+	Close()
+	// ConnectTo returns a connection with the same credentials. It does not wait for it.
+	ConnectTo(endpoint string) (Coordinator, error)
 	// Describe also succeeds for an external etcd and for release 0.4.0, whose reports have no address.
 	Describe(context.Context) (*pb.CoordinatorReport, error)
 	// Fence asks the member to stop voting with its disk. Describe shows when it has.

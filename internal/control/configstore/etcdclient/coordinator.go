@@ -11,7 +11,13 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-var _ etcd.Coordinator = member{}
+func (m member) ConnectTo(endpoint string) (etcd.Coordinator, error) {
+	client, err := newClient(endpoint, m.tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	return member{client, m.tlsConfig}, nil
+}
 
 func (m member) callPromotionService(ctx context.Context, method string, request *pb.PromotionRequest) (*pb.CoordinatorReport, error) {
 	report := new(pb.CoordinatorReport)
@@ -33,7 +39,7 @@ func (m member) Describe(ctx context.Context) (*pb.CoordinatorReport, error) {
 	membership := &pb.Membership{}
 	for _, listed := range listing.Members {
 		if !listed.IsLearner {
-			membership.Voters = append(membership.Voters, &pb.Voter{Member: listed.ID, Name: listed.Name})
+			membership.Voters = append(membership.Voters, pb.NewVoter(listed.ID, listed.Name, listed.ClientURLs))
 		}
 	}
 	return &pb.CoordinatorReport{

@@ -45,7 +45,7 @@ func NewConnector(endpoints []string, tlsConfig *tls.Config) etcd.Connector {
 				}
 				return nil, fmt.Errorf("configure etcd endpoint %s: %w", endpoint, err)
 			}
-			members = append(members, member{client})
+			members = append(members, member{client, tlsConfig})
 		}
 		return members, nil
 	}
@@ -64,7 +64,10 @@ func newClient(endpoint string, tlsConfig *tls.Config) (*clientv3.Client, error)
 	})
 }
 
-type member struct{ client *clientv3.Client }
+type member struct {
+	client    *clientv3.Client
+	tlsConfig *tls.Config
+}
 
 func (m member) Endpoint() string { return m.client.Endpoints()[0] }
 

@@ -1,0 +1,99 @@
+package promotion
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+func makeMembership(members ...uint64) *pb.Membership {
+	membership := &pb.Membership{}
+	for _, member := range members {
+		membership.Voters = append(membership.Voters, &pb.Voter{Member: member})
+	}
+	return membership
+}
+
+func TestPlanCoordinators(t *testing.T) {
+	type reports = []*pb.CoordinatorReport
+	for name, test := range map[string]struct {
+		change            func(reports)
+		expectedNewest    string
+		expectedRestarted []string
+		expectedError     error
+	}{
+		"LongestLog":      {change: func(reports) {}, expectedNewest: "3"},
+		"TermBeforeIndex": {change: func(r reports) { r[0].Term++ }, expectedNewest: "1"},
+		"Restarted":       {change: func(r reports) { r[1].HasVoted = false }, expectedNewest: "3", expectedRestarted: []string{"2"}},
+		"EmptyDisk":       {change: func(r reports) { r[0] = &pb.CoordinatorReport{} }, expectedError: ErrTooFewSurvivors},
+		"OtherCluster":    {change: func(r reports) { r[2].EtcdCluster++ }, expectedError: ErrTooFewSurvivors},
+		"RemovalInTheLog": {change: func(r reports) {
+			r[2].Memberships = append(r[2].Memberships, makeMembership(2, 3, 4, 5, 6))
+		}, expectedError: ErrTooFewSurvivors},
+		"PromotedTwice": {change: func(r reports) { r[0].Promotions, r[1].Promotions = []uint64{7}, []uint64{8} }, expectedError: lineage.ErrPromotedTwice},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var survivors reports
+			for member := uint64(1); member <= 3; member++ {
+				survivors = append(survivors, &pb.CoordinatorReport{Name: fmt.Sprint(member), Member: member, HasVoted: true, Term: 2, Index: 10 + member,
+					Memberships: []*pb.Membership{makeMembership(1, 2, 3, 4, 5, 6)}})
+			}
+			test.change(survivors)
+			plan, err := PlanCoordinators(survivors)
+			require.ErrorIs(t, err, test.expectedError)
+			if err == nil {
+				require.Equal(t, test.expectedNewest, plan.Newest.Name)
+				require.Equal(t, test.expectedRestarted, plan.Restarted)
+				require.True(t, plan.IsMinority)
+			}
+		})
+	}
+}
+
+func TestPlanReplicas(t *testing.T) {
+	type reports = map[cluster.ReplicaID]*pb.ReplicaStatus
+	first := cluster.ReplicaID{Group: "a"}
+	for name, test := range map[string]struct {
+		change                 func(*cluster.State, reports)
+		expectedRestartedCount int
+		expectedError          error
+	}{
+		"Half":         {change: func(*cluster.State, reports) {}},
+		"TwoSurvivors": {change: func(_ *cluster.State, r reports) { delete(r, first) }, expectedError: ErrTooFewSurvivors},
+		"Restarted":    {change: func(_ *cluster.State, r reports) { r[first].Journals[0].Abstains = true }, expectedRestartedCount: 1},
+		"EmptyDisk": {change: func(s *cluster.State, r reports) {
+			r[first].Journals[0].Abstains, s.Replicas[first].Rebuilding = true, true
+		}, expectedError: ErrTooFewSurvivors},
+		"JournalOfTheOtherSite": {change: func(s *cluster.State, _ reports) { s.Journals[1].NonVoters = 0b111 }, expectedError: ErrTooFewSurvivors},
+		"SealedWithoutRecords": {change: func(s *cluster.State, r reports) {
+			s.Journals[1].State, s.Journals[1].End = cluster.Sealed, 5
+			for _, report := range r {
+				report.Journals[0].MissingRecordCount = 1
+			}
+		}, expectedError: ErrTooFewSurvivors},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state, survivors := cluster.NewState(1, 1), reports{}
+			state.Journals[1] = &cluster.Journal{ID: 1, Group: "a"}
+			for member := range 6 {
+				id := cluster.ReplicaID{Group: "a", Member: member}
+				if state.Replicas[id] = (&cluster.Replica{ID: id, GroupSize: 6}); member < 3 {
+					survivors[id] = &pb.ReplicaStatus{Journals: []*pb.ReplicaJournalStatus{{Journal: 1}}}
+				}
+			}
+			test.change(state, survivors)
+			plan, err := PlanReplicas(state, survivors)
+			require.ErrorIs(t, err, test.expectedError)
+			if err == nil {
+				require.Len(t, plan.Absent, 3)
+				require.Len(t, plan.Restarted, test.expectedRestartedCount)
+				require.True(t, plan.LacksMajority)
+			}
+		})
+	}
+}

@@ -1,0 +1,54 @@
+# Continuing in one of two sites
+
+## Problem
+
+With two sites of three members each, every commit is in both, and the loss of either stops writes. The only way on was a restore from the hourly backup, which loses up to an hour.
+A power loss from which one machine did not return had the same effect in every layout: four of five members waited, and `status` printed only a 503. The remedy was one file for each coordinator, and then `attest`.
+
+## Options
+
+| Option | Objection |
+| --- | --- |
+| A restore into a new generation with three replicas | It was the first plan, because it reuses the most. But every server must restart, the returning site's disks must be emptied, and a group cannot change its size, so the return needs a second group with other flags. It also drops what no checkpoint has, such as a setting that was just committed. |
+| etcd's `--force-new-cluster` on one survivor | Its source discards the entries beyond the member's own commit index. A follower learns of a commit one message late, so the last committed transaction is exactly such an entry. The model finds that loss. |
+| Keep all three survivors as voters, and append the removals to the newest log | The other two still have the old membership until they receive those entries. If the lost site returns just then, it has four votes. |
+| Lower the quorum of the open journals | A writer and a sealer that see the change at different times use quorums that do not intersect. The model finds that loss too. |
+| Continue in place: one voter that the others join, and fixed voters for each journal | Chosen |
+
+Only the last was built. The others were rejected by reading or by the model, and have no timings.
+
+The chosen design adds no way back. The returning coordinators use the ordinary join, and the returning replicas are replicas that lag. Their disks stay valid, because the history never forked.
+
+## What the models showed
+
+The model of the coordinators has 128,998 states. It finds a lost transaction for each of seven mutants. One was my first draft: it took each log from the reply to the fence.
+A fenced member may join the former quorum while the next one is not fenced yet, and then votes again. Hence the second reading.
+
+The model of the exclusions runs the servers' own seal rule for 3 to 6 voters, in up to 96,390 states, and finds a lost record for each of three mutants.
+
+## Measurements
+
+From the start of the command until ten more frames were acknowledged, on four cores of a busy host, with 256 streams at up to 200 frames a second. Every run was read back.
+
+| Loss | Time |
+| --- | --- |
+| One of two sites, killed | 6.3 to 9.3 s in 4 runs |
+| One of two sites, paused, and resumed later | 8.4 to 11.6 s in 3 runs |
+| One of three sites, one more replica and one more coordinator | 7.7 s |
+| Power loss; four of five members return | 6.7 s |
+
+Five of those seconds are waits for servers that do not answer.
+
+## What failed on the way
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A returning coordinator panicked | Its etcd stopped on learning of its removal, closed its database, and kept its listeners. The next read dereferenced a closed transaction. | A gate ends the requests before the database closes. |
+| With the gate, the former leader never stopped | The gate waited for renewals of leases, which end only after the database closes | They bypass it, and the wait has a timeout. |
+| A coordinator's status listed five unreachable voters | Its `--etcd` defaults to its own member | The status and the command also ask the voters that etcd lists. |
+
+## Limits
+
+- While one coordinator rejoins, three of the five voters can be in one site. The command then refuses, and a restore is needed.
+- Two sides that were both promoted are detected only when they reach each other, or share an object store. Until then, a client that reaches both can write to both.
+- The return reopens one journal at a time, so it takes longer with many nodes. Raising the quorum of an open journal would be faster, and needs a joint quorum. It was not built.
