@@ -57,6 +57,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [One key for a transfer or a flush, and one transaction for a takeover](decisions/shared-range-keys.md)
 - [Restoring the config store](decisions/config-store-restore.md)
 - [Only a checkpoint permits a deletion](decisions/checkpoint-chain.md)
+- [An object store in each site](decisions/a-store-in-each-site.md)
 
 ### Storage
 
