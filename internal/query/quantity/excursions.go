@@ -101,9 +101,7 @@ func newExcursionAggregator(threshold series.Threshold) *excursionAggregator {
 
 // addPoints delays no point if there is a maxGap.
 func (a *excursionAggregator) addPoints(points series.Points) {
-	for index, value := range points.Values {
-		a.buffer.addPoint(points.Times[index], value)
-	}
+	a.buffer.addPoints(points)
 	if len(points.Times) > 0 {
 		a.buffer.visitPoints(points.Times[len(points.Times)-1], a.addPoint)
 	}

@@ -1,6 +1,7 @@
 package quantity
 
 import (
+	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/storage/gaprule"
@@ -11,6 +12,8 @@ import (
 type neighborhood struct {
 	series.Points
 	index int
+	// isRegular says that no distance in the neighborhood is a gap by the evidence of the others.
+	isRegular bool
 }
 
 func (n *neighborhood) getPoint() series.Point {
@@ -19,7 +22,7 @@ func (n *neighborhood) getPoint() series.Point {
 
 // exceedsNeighbors reports whether the distances around the one before the point show that to be a gap.
 func (n *neighborhood) exceedsNeighbors() bool {
-	return n.index == 0 || gaprule.ExceedsNeighbors(n.Times[:n.index], n.Times[n.index:])
+	return n.index == 0 || !n.isRegular && gaprule.ExceedsNeighbors(n.Times[:n.index], n.Times[n.index:])
 }
 
 // lookaheadBuffer delays each point of a stream until its neighborhood is known, so that no result depends on the batches.
@@ -30,8 +33,34 @@ type lookaheadBuffer struct {
 	next        int // The index of the first point that was not visited.
 }
 
-func (b *lookaheadBuffer) addPoint(pointTime int64, value float64) {
-	b.points.Times, b.points.Values = append(b.points.Times, pointTime), append(b.points.Values, value)
+func (b *lookaheadBuffer) addPoints(points series.Points) {
+	b.points.Times, b.points.Values = append(b.points.Times, points.Times...), append(b.points.Values, points.Values...)
+}
+
+// regularBlockPoints is the number of points whose distances visitRegularBlock checks together.
+const regularBlockPoints = 256
+
+// visitRegularBlock visits the next points if all distances around them are similar, as they are outside of gaps. It reports whether it did.
+func (b *lookaheadBuffer) visitRegularBlock(visit func(*neighborhood)) bool {
+	const reach = gaprule.NeighborCount + 1
+	if b.next < reach || b.next+regularBlockPoints+reach > len(b.points.Times) {
+		return false
+	}
+	block := b.points.Slice(b.next-reach, b.next+regularBlockPoints+reach)
+	shortest, longest := uint64(math.MaxUint64), uint64(0)
+	for index := 1; index < len(block.Times); index++ {
+		distance := uint64(block.Times[index] - block.Times[index-1])
+		shortest, longest = min(shortest, distance), max(longest, distance)
+	}
+	if longest > b.maxDistance/reach || longest/gaprule.GapFactor >= shortest {
+		return false
+	}
+	current := &neighborhood{block, reach, true}
+	for ; current.index < reach+regularBlockPoints; current.index++ {
+		visit(current)
+	}
+	b.next += regularBlockPoints
+	return true
 }
 
 // getPendingTime returns the time of the first point that was not visited, or series.EndOfTime.
@@ -45,7 +74,12 @@ func (b *lookaheadBuffer) getPendingTime() int64 {
 // visitPoints visits the points whose neighborhoods no point after knownTime can change. With series.EndOfTime, those are all.
 func (b *lookaheadBuffer) visitPoints(knownTime int64, visit func(*neighborhood)) {
 	var current neighborhood
-	for times := b.points.Times; b.next < len(times); b.next++ {
+	for times, blockStart := b.points.Times, 0; b.next < len(times); b.next++ {
+		if b.next >= max(blockStart, gaprule.NeighborCount+1) {
+			for b.visitRegularBlock(visit) {
+			}
+			blockStart = b.next + regularBlockPoints
+		}
 		start, end := max(b.next-gaprule.NeighborCount-1, 0), b.next+gaprule.NeighborCount+1
 		if end > len(times) && knownTime != series.EndOfTime && uint64(knownTime-times[b.next]) < b.maxDistance {
 			break
@@ -56,7 +90,7 @@ func (b *lookaheadBuffer) visitPoints(knownTime int64, visit func(*neighborhood)
 		for uint64(times[b.next]-times[start]) > b.maxDistance {
 			start++
 		}
-		current = neighborhood{b.points.Slice(start, end), b.next - start}
+		current = neighborhood{Points: b.points.Slice(start, end), index: b.next - start}
 		visit(&current)
 	}
 	count := max(b.next-gaprule.NeighborCount-1, 0)

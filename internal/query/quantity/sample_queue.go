@@ -44,11 +44,13 @@ type sampleQueue struct {
 	determinedEnd int64
 	// unfilteredCount is the number of rows outside gaps that MethodLowPass has omitted.
 	unfilteredCount uint64
+	// Each time from rowSearchStart to rowSearchResult has the latter as its next row.
+	rowSearchStart, rowSearchResult int64
 }
 
 func (r *Resampling) newSampleQueue(resampled *Quantity, method Method) *sampleQueue {
 	q := &sampleQueue{
-		rate: r.Rate, method: method, fullTurn: resampled.GetFullTurn(), radius: r.getRadius(),
+		rowSearchStart: series.EndOfTime, rowSearchResult: series.MinTime, rate: r.Rate, method: method, fullTurn: resampled.GetFullTurn(), radius: r.getRadius(),
 		maxDistance: uint64(r.getMaxDistance()), hasMaxGap: r.MaxGap > 0, buffer: lookaheadBuffer{maxDistance: uint64(r.getNeighborDistance())},
 	}
 	emit := func(row series.Point) { q.filtered = append(q.filtered, row) }
@@ -65,10 +67,13 @@ func (r *Resampling) newSampleQueue(resampled *Quantity, method Method) *sampleQ
 // addCells adds the points of a batch, and removes the samples that no row from nextRowTime needs.
 func (q *sampleQueue) addCells(times []int64, cells series.Cells, nextRowTime int64) {
 	q.discardBefore(nextRowTime)
-	for row, rowTime := range times {
-		if cells.Present[row] {
-			q.buffer.addPoint(rowTime, cells.Values[row])
+	for start := 0; start < len(times); {
+		count := slices.Index(cells.Present[start:len(times)], false)
+		if count < 0 {
+			count = len(times) - start
 		}
+		q.buffer.addPoints(series.Points{Times: times, Values: cells.Values}.Slice(start, start+count))
+		start += count + 1
 	}
 	q.advanceTime(times[len(times)-1])
 }
@@ -100,10 +105,18 @@ func (q *sampleQueue) addPoint(next *neighborhood) {
 		point.Time = next.restoreRoundedTime(q.rate)
 	}
 	count := len(q.samples)
-	if count > 1 && q.rate.findNextTime(min(q.samples[count-2].Time+1, q.samples[count-1].Time)) >= point.Time {
+	if count > 1 && q.findNextRowTime(min(q.samples[count-2].Time+1, q.samples[count-1].Time)) >= point.Time {
 		count-- // No row before point needs the newest sample.
 	}
 	q.samples = append(q.samples[:count], sample{point, followsGap})
+}
+
+// findNextRowTime is rate.findNextTime, which it calls only once for all samples between two rows.
+func (q *sampleQueue) findNextRowTime(earliest int64) int64 {
+	if earliest < q.rowSearchStart || earliest > q.rowSearchResult {
+		q.rowSearchStart, q.rowSearchResult = earliest, q.rate.findNextTime(earliest)
+	}
+	return q.rowSearchResult
 }
 
 // restoreRoundedTime returns the time of grid that a device has rounded to the time of the point, or else that time.
