@@ -133,13 +133,25 @@ func (e *Executor) answerWindows(ctx context.Context, request *pb.QueryRequest_W
 	if err != nil {
 		return nil, data, err
 	}
-	var remainders sync.Map // By series.StreamID.
+	// A repeated stream is read once, so that it has one page.
+	var distinct []*quantity.Quantity
+	pageByID, isFiltered := map[series.StreamID]*pb.Page{}, map[series.StreamID]bool{}
+	for _, stored := range data.quantities {
+		if id := stored.Stream.ID; pageByID[id] == nil {
+			distinct, pageByID[id], isFiltered[id] = append(distinct, stored), new(pb.Page), data.excluded.GetUpperBound(stored) > 0
+		}
+		pages = append(pages, pageByID[stored.Stream.ID])
+	}
+	// The scan passes on only the windows that need the filter. The others stay in their pages.
 	scanFirstPages := func(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[series.Part[[]series.Window], error] {
 		return func(yield func(series.Part[[]series.Window], error) bool) {
 			stored, err := owners.FetchFirstPages(ctx, owners.NewWindowQuery(width), ids, interval, pageBytes)
 			for index := 0; index < len(stored) && err == nil; index++ {
-				part := series.Part[[]series.Window]{StreamIndex: index}
-				remainders.Store(ids[index], stored[index].Remainder)
+				page, part := pageByID[ids[index]], series.Part[[]series.Window]{StreamIndex: index}
+				if page.Remainder, page.Windows = stored[index].Remainder, stored[index].Windows; !isFiltered[ids[index]] {
+					continue
+				}
+				page.Windows = &pb.WindowColumns{SupportsCircularMeans: true}
 				if part.Data, err = stored[index].Windows.ToSeries(); err == nil && !yield(part, nil) {
 					return
 				}
@@ -149,14 +161,6 @@ func (e *Executor) answerWindows(ctx context.Context, request *pb.QueryRequest_W
 			}
 		}
 	}
-	// A repeated stream is read once, so that it has one remainder.
-	var distinct []*quantity.Quantity
-	pageByID := map[series.StreamID]*pb.Page{}
-	for _, stored := range data.quantities {
-		if pageByID[stored.Stream.ID] == nil {
-			distinct, pageByID[stored.Stream.ID] = append(distinct, stored), &pb.Page{Windows: &pb.WindowColumns{SupportsCircularMeans: true}}
-		}
-	}
 	for part, err := range data.reader.ScanSummaries(ctx, scanFirstPages, distinct, data.excluded, grid, mean) {
 		if err != nil {
 			return nil, data, err
@@ -164,10 +168,6 @@ func (e *Executor) answerWindows(ctx context.Context, request *pb.QueryRequest_W
 		for _, window := range quantity.ListRemainingWindows(part.Data) {
 			pageByID[distinct[part.StreamIndex].Stream.ID].Windows.Append(window)
 		}
-	}
-	for _, stored := range data.quantities {
-		remainder, _ := remainders.Load(stored.Stream.ID)
-		pages = append(pages, &pb.Page{Windows: pageByID[stored.Stream.ID].Windows, Remainder: remainder.(*pb.Interval)})
 	}
 	return pages, data, nil
 }
