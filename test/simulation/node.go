@@ -40,6 +40,9 @@ type nodeService struct {
 	*node.Node
 	cluster  *Cluster
 	endpoint *network.Endpoint
+	// The query service finds the owners of ranges with configStore, and recognizes this node by address.
+	configStore *configstore.Store
+	address     string
 
 	aggregator *aggregator.Aggregator // Nil before its first producer.
 }
@@ -90,7 +93,7 @@ func (n *Node) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 func (n *Node) runComponent(
 	ctx context.Context, endpoint *network.Endpoint, store *configstore.Store, stores []storeset.Config,
 ) (err error) {
-	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{cluster: n.cluster, endpoint: endpoint}
+	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{cluster: n.cluster, endpoint: endpoint, configStore: store, address: n.Name}
 	dependencies := node.Dependencies{
 		Scheduler:   scheduler,
 		Network:     tappedNetwork{endpoint, n.cluster.checker},
