@@ -79,6 +79,7 @@ type Reader struct {
 	scheduler task.Scheduler
 	// hasOwnStatusReply says that an owner has reported formernames.OwnStatusStreams, which the Router may not know yet.
 	hasOwnStatusReply *atomic.Bool
+	usesSmallCalls    bool
 
 	// Snapshot has the ID 0 for the live streams.
 	Snapshot series.Snapshot
@@ -112,7 +113,7 @@ func (r Reader) WithArithmeticMeans() Reader {
 
 // getMaxItemCount returns the limit of all nodes. Those of release 0.4.0 stop before the finalization.
 func (r Reader) getMaxItemCount() int {
-	if r.GetFormerNames().GetPhase() == formernames.Unfinalized {
+	if r.usesSmallCalls || r.GetFormerNames().GetPhase() == formernames.Unfinalized {
 		return pb.MaxQueryTargets
 	}
 	return pb.MaxBatchTargets

@@ -18,11 +18,16 @@ func (r Reader) Describe(ctx context.Context, ids []series.StreamID) ([]*series.
 	if err := r.CheckReadIDs(ctx, keyedIDs); err != nil {
 		return nil, err
 	}
-	return r.DescribeStored(ctx, ids)
+	return r.describe(ctx, ids)
 }
 
-// DescribeStored is Describe without CheckReadIDs.
+// DescribeStored is Describe without CheckReadIDs. A write can depend on it, so its calls are too small to wait for scans.
 func (r Reader) DescribeStored(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	r.usesSmallCalls = true
+	return r.describe(ctx, ids)
+}
+
+func (r Reader) describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
