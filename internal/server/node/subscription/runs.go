@@ -1,22 +1,16 @@
 package subscription
 
 import (
-	"context"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
-	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// streamsPerSnapshot bounds the memory of one read of undecided points.
-	streamsPerSnapshot = 256
 	// The histories are discarded when there are minRunHistories more than twice the selected streams.
 	minRunHistories = 1024
 	// A read costs about the same for one time of a stream as for many. The next one therefore waits readPauseFactor
@@ -33,10 +27,12 @@ type runFilter struct {
 	// Both maps are keyed by the elements of rangeGroup.selected, so a stream that is selected again has no history.
 	histories map[*pb.Stream]*runHistory
 	// undecided has the times to read, and undecidedStreams its keys in the order of the writes.
-	undecided           map[*pb.Stream][]int64
+	undecided           map[*pb.Stream]undecidedTimes
 	undecidedStreams    []*pb.Stream
 	undecidedPointCount int
 	nextReadTime        time.Time
+	// isReadRequired is set while the sender cannot forward its next entry before it has decided all times.
+	isReadRequired bool
 	// outcomes belongs to one mutation.
 	outcomes map[*runWrite]runOutcome
 }
@@ -48,7 +44,7 @@ type runOutcome struct {
 }
 
 func newRunFilter() runFilter {
-	return runFilter{histories: map[*pb.Stream]*runHistory{}, undecided: map[*pb.Stream][]int64{}, outcomes: map[*runWrite]runOutcome{}}
+	return runFilter{histories: map[*pb.Stream]*runHistory{}, undecided: map[*pb.Stream]undecidedTimes{}, outcomes: map[*runWrite]runOutcome{}}
 }
 
 // forgetStreams takes the columns of an ordinary write or of a deletion.
@@ -97,10 +93,12 @@ func (f *runFilter) addWrite(streams []*pb.Stream, run series.RunID, times []int
 }
 
 func (f *runFilter) addUndecided(stream *pb.Stream, times []int64) {
-	if f.undecided[stream] == nil {
+	undecided, isListed := f.undecided[stream]
+	if !isListed {
 		f.undecidedStreams = append(f.undecidedStreams, stream)
 	}
-	f.undecided[stream] = append(f.undecided[stream], times...)
+	undecided.times = append(undecided.times, times...)
+	f.undecided[stream] = undecided
 	f.undecidedPointCount += len(times)
 }
 
@@ -112,10 +110,26 @@ func (f *runFilter) isFull(pagePoints int) bool {
 
 func (f *runFilter) isReadDue(now time.Time) bool { return !now.Before(f.nextReadTime) }
 
-// requestRead ends the pause, and reports whether there is anything to read.
-func (f *runFilter) requestRead() bool {
-	f.nextReadTime = time.Time{}
+// requestRead ends the pause, and reports whether there is anything to read. With isRequired, that read cannot be deferred.
+func (f *runFilter) requestRead(isRequired bool) bool {
+	f.nextReadTime, f.isReadRequired = time.Time{}, isRequired && f.hasUndecided()
 	return f.hasUndecided()
+}
+
+// hasUndecidedColumn reports whether a column is a selected stream with undecided times.
+func (f *runFilter) hasUndecidedColumn(group *rangeGroup, columns *writebuffer.Columns) bool {
+	return slices.ContainsFunc(columns.ListIDs(), func(id series.StreamID) bool {
+		_, isListed := f.undecided[group.selected[id]]
+		return isListed
+	})
+}
+
+// mergeUndecided replaces the times of each stream by an interval, which takes no further memory.
+func (f *runFilter) mergeUndecided() {
+	for stream, undecided := range f.undecided {
+		f.undecided[stream] = undecided.mergeTimes()
+	}
+	f.undecidedPointCount = 0
 }
 
 // forwardRun sends the points of a run that are known to be preferred.
@@ -156,75 +170,4 @@ func selectFrames(frames batch.Frames, times []int64) batch.Frames {
 		}
 	}
 	return selected
-}
-
-// sendUndecided sends the stored values at the undecided times, which belong to the first group, and then reports its progress.
-// They can be newer than its position. That is harmless, because the entries up to their snapshot follow.
-func (s *sender) sendUndecided(ctx context.Context) error {
-	if !s.runs.hasUndecided() {
-		return nil
-	}
-	startTime := s.Scheduler.Now()
-	for s.runs.hasUndecided() {
-		if err := admission.RunInClass(ctx, admission.Query, s.addUndecidedPage); err != nil {
-			return err
-		}
-		s.isHeartbeatDue = true
-		if err := s.sendIfDue(); err != nil {
-			return err
-		}
-	}
-	s.runs.nextReadTime = s.Scheduler.Now().Add(min(readPauseFactor*s.Scheduler.Since(startTime), maxReadPause))
-	return nil
-}
-
-// addUndecidedPage decides the first streams, which have about Limits.PagePoints undecided times.
-func (s *sender) addUndecidedPage(ctx context.Context) error {
-	filter, pointCount := &s.runs, 0
-	var ids []series.StreamID
-	for _, stream := range filter.undecidedStreams {
-		ids, pointCount = append(ids, stream.ToSeries().ID), pointCount+len(filter.undecided[stream])
-		if len(ids) == streamsPerSnapshot || pointCount >= s.Limits.PagePoints {
-			break
-		}
-	}
-	streams, points, lastTimes := filter.undecidedStreams[:len(ids)], make([]series.Points, len(ids)), make([]int64, len(ids))
-	err := readSnapshot(ctx, s.Server, s.Log.senderSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) (err error) {
-		points[index], lastTimes[index], err = s.readUndecided(ctx, state, ids[index], filter.undecided[streams[index]])
-		return err
-	})
-	if err == nil {
-		err = s.Log.confirmLive(s.groups[0]) // Otherwise the snapshots can have points of an undo, which no entry has.
-	}
-	if err != nil {
-		return err
-	}
-	for index, stream := range streams {
-		if history := filter.histories[stream]; history != nil {
-			history.lastStoredTime = min(history.lastStoredTime, lastTimes[index])
-		}
-		for start := 0; start < len(points[index].Times); start += batch.MaxPoints {
-			s.builder.addChange(newWrite(stream, points[index].Slice(start, min(start+batch.MaxPoints, len(points[index].Times)))))
-		}
-		delete(filter.undecided, stream)
-	}
-	filter.undecidedStreams, filter.undecidedPointCount = filter.undecidedStreams[len(ids):], filter.undecidedPointCount-pointCount
-	return nil
-}
-
-// readUndecided returns the points of a stream at times, which it reorders, and the last time of the stream.
-func (s *sender) readUndecided(ctx context.Context, state tree.RangeState, id series.StreamID, times []int64,
-) (points series.Points, lastTime int64, err error) {
-	reader, err := s.Trees.OpenStream(ctx, state, id)
-	if err == nil {
-		lastTime, err = reader.FindNearestTime(ctx, series.EndOfTime, series.Backward)
-	}
-	if series.HasCode(err, series.CodeNotFound) {
-		return points, math.MinInt64, nil
-	}
-	if err == nil {
-		slices.Sort(times)
-		points, err = reader.ReadAt(ctx, slices.Compact(times))
-	}
-	return points, lastTime, err
 }

@@ -2,7 +2,6 @@ package subscription
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 var runStreams = []series.Stream{series.Named("a"), series.Named("b"), series.Named("c")}
@@ -197,23 +195,37 @@ func TestSlowReadsOfUndecidedTimesAreCombined(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReadOfUndecidedTimesBlocksOtherStreams(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		m := r.startRunMirror(ctx)
-		r.setStreamSnapshotDelay(2 * time.Minute)
-		r.writeRun(runStreams[:1], 1, []int64{0})
-		synctest.Wait()
-		r.write(runStreams[1], 0, 1, 1)
-		time.Sleep(time.Minute)
-		synctest.Wait()
-		var err error
-		if len(m.content["b"]) == 0 {
-			err = errors.New("the write to another stream waits for the read")
-		}
-		expectedfailure.RequireFailure(t, err, "waits for the read")
-		cancel()
-		time.Sleep(2 * time.Minute) // The read ends.
-	})
+func TestSlowReadOfUndecidedTimesDelaysNoOtherStream(t *testing.T) {
+	for name, backlogCount := range map[string]int64{"few times": 1, "more than a page": 3} {
+		t.Run(name, func(t *testing.T) {
+			runWithRange(t, func(t *testing.T, r *testRange) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				m := r.startRunMirror(ctx)
+				r.setStreamSnapshotDelay(2 * time.Minute)
+				expected := map[int64]float64{}
+				for index := range backlogCount {
+					times := make([]int64, maxUndecidedTimes)
+					for offset := range times {
+						times[offset] = index*maxUndecidedTimes + int64(offset)
+						expected[times[offset]] = 2
+					}
+					r.writeRun(runStreams[:1], 2, times)
+					synctest.Wait()
+				}
+				r.write(runStreams[1], 0, 1, 1)
+				time.Sleep(2 * deferralTimeout)
+				synctest.Wait()
+				require.Len(t, m.content["b"], 1)
+				require.Empty(t, m.content["a"])
+
+				r.write(runStreams[0], 0, 1, 7) // The result of the slow read must not replace it.
+				expected[0] = 7
+				r.setStreamSnapshotDelay(0)
+				time.Sleep(3 * time.Minute)
+				synctest.Wait()
+				require.Equal(t, expected, m.content["a"])
+			})
+		})
+	}
 }

@@ -23,9 +23,11 @@ type sender struct {
 	*session
 	send func(*pb.SubscribeResponse) error
 	// groups is a result of mergeGroups. The first one advances until it joins the second.
-	groups         []*rangeGroup
-	builder        responseBuilder
-	runs           runFilter
+	groups  []*rangeGroup
+	builder responseBuilder
+	runs    runFilter
+	// deferredRead, unless nil, is a read of undecided times for which the sender no longer waits.
+	deferredRead   *undecidedRead
 	buffer         []logEntry
 	isHeartbeatDue bool
 	// closedSequence is a result of GetClosedSequence that every group has passed.
@@ -117,6 +119,7 @@ func (s *sender) takeOverdueOffer(ctx context.Context) error {
 
 // takeOffer reports the position of the new groups before it reads the Log, which may already lack their next entry.
 func (s *sender) takeOffer(ctx context.Context) error {
+	s.runs.isReadRequired = s.runs.hasUndecided()
 	if err := s.sendUndecided(ctx); err != nil {
 		return err
 	}
@@ -167,8 +170,7 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 		if entry.countParts(page.end) == entry.countParts(group.position) {
 			break
 		}
-		// An entry without points can change the selection.
-		if s.builder.isFull() || (!entry.Kind.HasPoints() || s.runs.isFull(s.Limits.PagePoints)) && s.runs.requestRead() {
+		if s.builder.isFull() || s.mustReadBefore(group, entry) {
 			return nil, nil
 		}
 		parts, hasFrames, err := s.takeParts(group, entry, page.end)
@@ -184,7 +186,7 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 	}
 	group.position = page.end
 	if reachesNextGroup {
-		if !s.runs.requestRead() {
+		if !s.runs.requestRead(true) {
 			s.setGroups(s.groups)
 		}
 		return nil, nil
