@@ -49,6 +49,15 @@ func StartSlowly(ctx context.Context) {
 	}
 }
 
+// ResetShare is StartSlowly for a process whose recent samples say nothing about the work that begins.
+func ResetShare(ctx context.Context) {
+	if c := findController(ctx); c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.setShare(minShare)
+	}
+}
+
 // RecordBufferSpace is RecordUtilization for the buffers of a node.
 func RecordBufferSpace(ctx context.Context, buffers Space) {
 	RecordUtilization(ctx, buffers.GetUtilization())

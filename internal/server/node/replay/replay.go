@@ -29,7 +29,9 @@ const (
 	minReadBytes       = 2 << 20
 	replayRetryDelay   = 250 * time.Millisecond
 	// After a failed commit, a step has at most probeStepBytes, so that an outage of the object store costs little processor time.
+	// Each success then multiplies that limit by stepGrowth.
 	probeStepBytes = 64 << 10
+	stepGrowth     = 4
 )
 
 // SliceReader is *group.SliceReader.
@@ -63,10 +65,11 @@ type Config struct {
 
 // Replayer replays the ranges of one journal. It is safe for concurrent use.
 type Replayer struct {
-	config          Config
-	hasWork         task.Signal
-	replayedBytes   atomic.Int64
-	hasCommitFailed atomic.Bool
+	config        Config
+	hasWork       task.Signal
+	replayedBytes atomic.Int64
+	// reducedStepBytes, unless 0, limits the steps after a failed commit.
+	reducedStepBytes atomic.Int64
 
 	mutex     sync.Mutex
 	isAwaited map[uint32]bool
@@ -158,8 +161,8 @@ func (r *Replayer) replayPending(ctx context.Context) {
 			return
 		}
 		step := &replayStep{limitBytes: cmp.Or(r.config.StepBytes, defaultStepBytes)}
-		if r.hasCommitFailed.Load() {
-			step.limitBytes = min(step.limitBytes, probeStepBytes)
+		if reducedBytes := r.reducedStepBytes.Load(); reducedBytes > 0 {
+			step.limitBytes = min(step.limitBytes, reducedBytes)
 		}
 		updates := r.readStep(ctx, state, pending, step)
 		if hasAdvanced := previous.wait(); !hasAdvanced && (len(previous.ranges) > 0 || len(updates) == 0) {
@@ -201,7 +204,7 @@ func (c runningCommit) wait() (hasAdvanced bool) {
 // commitStep reports whether any range advanced.
 func (r *Replayer) commitStep(ctx context.Context, updates []writebuffer.Update) bool {
 	unreadable, err := r.config.Committer.CommitReplay(ctx, updates)
-	r.hasCommitFailed.Store(err != nil)
+	r.adjustStepSize(ctx, err != nil)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stepCount++
@@ -210,6 +213,21 @@ func (r *Replayer) commitStep(ctx context.Context, updates []writebuffer.Update)
 		r.hasFailed[update.Base.Index] = unreadable[update.Base.Index] != nil
 	}
 	return err == nil && len(unreadable) < len(updates)
+}
+
+// adjustStepSize follows each commit. At the end of an outage, all nodes would otherwise begin whole steps in the same instant.
+func (r *Replayer) adjustStepSize(ctx context.Context, hasFailed bool) {
+	switch reducedBytes := r.reducedStepBytes.Load(); {
+	case hasFailed:
+		r.reducedStepBytes.Store(probeStepBytes)
+	case reducedBytes == probeStepBytes:
+		admission.ResetShare(ctx)
+		fallthrough
+	case reducedBytes < defaultStepBytes:
+		r.reducedStepBytes.Store(stepGrowth * reducedBytes)
+	default:
+		r.reducedStepBytes.Store(0)
+	}
 }
 
 // readStep reads from the first pending slice of as many ranges as fit in step. Each concurrent
