@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 
@@ -40,6 +39,8 @@ type Search struct {
 
 	// totals summarize the first input of each quantity in the interval. Their counts are lower bounds.
 	totals [][]series.Window
+	// batched is nil for each quantity that needs a search of its own.
+	batched []*batchedSearch
 	// levels are the windows of each first input. They are set only with EstimatesNominals.
 	levels [][]series.Window
 }
@@ -99,15 +100,16 @@ func (s *Search) ScanResults(ctx context.Context) iter.Seq2[series.Part[SearchRe
 	}
 }
 
-// loadSummaries reads all streams in batches, so that only a stream with a match needs its own requests.
+// loadSummaries reads all streams in batches, so that at most those with a match need their own requests.
 func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	ids := make([]series.StreamID, len(s.Quantities))
 	for index, searched := range s.Quantities {
 		ids[index] = searched.Stream.ID
 	}
 	grid := CoverInterval(s.Interval)
-	if indexesByBand := s.groupByBand(); len(indexesByBand) > 0 {
-		return s.estimateTotals(ctx, ids, indexesByBand)
+	s.batched = make([]*batchedSearch, len(ids))
+	if indexesByThreshold := s.groupByThreshold(); len(indexesByThreshold) > 0 {
+		return s.searchBatches(ctx, indexesByThreshold)
 	}
 	s.totals, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err != nil || !s.EstimatesNominals {
@@ -116,48 +118,6 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	grid = divideInterval(s.Interval)
 	s.levels, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	return err
-}
-
-// groupByBand returns the indexes of the quantities by the least and the greatest stored value that does not match.
-// It returns nil if those are not yet known, or too diverse for one batch each.
-func (s *Search) groupByBand() map[[2]float64][]int {
-	const maxBands = 16
-	indexesByBand := map[[2]float64][]int{}
-	for index, searched := range s.Quantities {
-		threshold, band := s.Threshold, [2]float64{math.Inf(-1), math.Inf(1)}
-		if s.Nominals != nil {
-			threshold.Value *= s.Nominals[index]
-		}
-		if stored, calibration := searched.splitCalibration(); stored != nil {
-			if threshold = calibration.invertThreshold(threshold); threshold.Below {
-				band[0] = threshold.Value
-			} else {
-				band[1] = threshold.Value
-			}
-		}
-		if indexesByBand[band] = append(indexesByBand[band], index); s.EstimatesNominals || len(indexesByBand) > maxBands || math.IsNaN(threshold.Value) {
-			return nil
-		}
-	}
-	return indexesByBand
-}
-
-func (s *Search) estimateTotals(ctx context.Context, ids []series.StreamID, indexesByBand map[[2]float64][]int) error {
-	s.totals = make([][]series.Window, len(ids))
-	grid := CoverInterval(s.Interval)
-	bands := slices.SortedFunc(maps.Keys(indexesByBand), func(a, b [2]float64) int { return slices.Compare(a[:], b[:]) })
-	return s.Reader.Source.GetScheduler().ForEach(ctx, len(bands), len(bands), func(ctx context.Context, bandIndex int) error {
-		band := bands[bandIndex]
-		var selected []series.StreamID
-		for _, index := range indexesByBand[band] {
-			selected = append(selected, ids[index])
-		}
-		totals, err := s.Reader.Source.EstimateWindows(ctx, selected, grid.Interval, grid.Width, band[0], band[1])
-		for position, total := range totals {
-			s.totals[indexesByBand[band][position]] = total
-		}
-		return err
-	})
 }
 
 func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series.Part[SearchResult], error] {
@@ -202,16 +162,19 @@ func (s *Search) scanExcursions(ctx context.Context, index int, threshold series
 	}
 	threshold = calibration.invertThreshold(threshold)
 	threshold.UsesStoredValues = true
-	hasMatch := slices.ContainsFunc(s.totals[index], func(total series.Window) bool {
-		return threshold.Below && total.Min < threshold.Value || !threshold.Below && total.Max > threshold.Value
-	})
 	return func(yield func([]series.Excursion, error) bool) {
-		if err := s.requireValue(ctx, stored, s.totals[index]); err != nil || !hasMatch {
+		if err := s.requireValue(ctx, stored, s.totals[index]); err != nil || !hasMatch(s.totals[index], threshold) {
 			yield(nil, err)
 			return
 		}
-		for part, err := range s.Reader.Source.ScanExcursions(ctx, []series.StreamID{stored.Stream.ID}, stored.LimitInterval(s.Interval), threshold) {
-			if err == nil {
+		parts, batched := s.Reader.Source.ScanExcursions(ctx, []series.StreamID{stored.Stream.ID}, stored.LimitInterval(s.Interval), threshold), s.batched[index]
+		if batched != nil {
+			parts = func(yield func(series.Part[[]series.Excursion], error) bool) {
+				yield(series.Part[[]series.Excursion]{Data: batched.excursions}, nil)
+			}
+		}
+		for part, err := range parts {
+			if err == nil && (batched == nil || !batched.hasNoExcluded) {
 				part.Data, err = s.Reader.filterExcursions(ctx, stored, part.Data, threshold)
 			}
 			for position := range part.Data {

@@ -24,7 +24,8 @@ const (
 	sagFrameCount        = 12
 	sagDeviceDivisor     = 25
 	writerCount          = 6
-	maxFramesPerCall     = 36_000
+	// All streams advance by maxFramesPerCall at a time, so an early flush has each of them, as it does with live data.
+	maxFramesPerCall = 4096
 )
 
 var channelNames = strings.Fields("VA_MAG VA_ANG VB_MAG VB_ANG VC_MAG VC_ANG V1_MAG V1_ANG " +
