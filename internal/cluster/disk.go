@@ -128,7 +128,8 @@ func (r Registration) beginRebuild(state *State, current *Replica, diskID uint64
 			complete = append(complete, member)
 		}
 	}
-	if len(complete) < Majority(len(included)) {
+	// The incomplete disks must stay fewer than a majority, which could be all that stores a record.
+	if len(complete) < IntersectingQuorum(len(included)) {
 		return nil, fmt.Errorf("%w: replica %v may still run at %s, and %d of the other members are complete",
 			ErrGroupRebuilding, r.ID, current.Address, len(complete))
 	}

@@ -96,3 +96,19 @@ func TestRunningReplicaIsNotReplacedWhileAnotherIsRebuilding(t *testing.T) {
 	second.SilentDiskID = 2
 	register(t, state, second)
 }
+
+func TestThreeOfSixRunningReplicasAreReplacedAtOnce(t *testing.T) {
+	state := NewState(1, 1)
+	makeMember := func(member int, address string, diskID uint64) Registration {
+		registration := makeRegistration(member, fmt.Sprint(address, member), 0, diskID+uint64(member))
+		registration.GroupSize = 6
+		return registration
+	}
+	for member := range 6 {
+		register(t, state, makeMember(member, "host", 1))
+	}
+	for member := range 3 {
+		require.True(t, register(t, state, makeMember(member, "new", 10)).Rebuilding)
+	}
+	requireRefusal(t, state, makeMember(3, "new", 10).Decide, ErrGroupRebuilding)
+}

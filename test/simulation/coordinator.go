@@ -13,10 +13,14 @@ import (
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
-var etcdAddresses = []string{"etcd0", "etcd1", "etcd2"}
+const minEtcdMemberCount = 3
 
 // addCoordinators makes each etcd member a process of its own, so that it can also fail alone, as an external one does.
 func (c *Cluster) addCoordinators() {
+	var etcdAddresses []string
+	for index := range max(c.Settings.CoordinatorCount, minEtcdMemberCount) {
+		etcdAddresses = append(etcdAddresses, fmt.Sprint("etcd", index))
+	}
 	c.Etcd = memetcd.NewCluster(c.loop, etcdAddresses)
 	c.Etcd.SkipRevisions(c.Settings.SkippedRevisionCount)
 	if c.Settings.IsUnfinalized {

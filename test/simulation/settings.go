@@ -17,7 +17,7 @@ type Settings struct {
 	RackCount int
 	// Sites is the zero value for a cluster in one site.
 	Sites Sites
-	// CoordinatorCount is at most 3, which is the number of etcd members.
+	// CoordinatorCount is also the number of etcd members, unless it is below 3.
 	CoordinatorCount int
 	RangeCount       int
 	// SkippedRevisionCount makes etcd look old, so that a restored one has lower revisions for the rest of the run.

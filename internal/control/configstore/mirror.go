@@ -64,6 +64,10 @@ func (m *mirror) reload(ctx context.Context) error {
 
 func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.State, listing *etcd.GetResponse, err error) {
 	keys := selectKeys(isLimited)
+	if m.snapshots.getCurrent() == nil {
+		// A small read finds a member that answers much sooner than the hedge of a listing. The listing reports any error.
+		_, _ = m.pool.runAttempt(ctx, listHedgeDelay, requestHedgeDelay, checkQuorum)
+	}
 	err = m.pool.retry(ctx, "list the cluster state", listHedgeDelay, func(ctx context.Context, member etcd.Member) (err error) {
 		earlier := m.snapshots.getCurrent()
 		listing, err = member.Get(ctx, etcd.GetRequest{Key: keys.Start, End: keys.End})

@@ -6,11 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
+
+const callRetryDelay = 50 * time.Millisecond
 
 // Client calls the members of journal groups.
 type Client struct {
@@ -20,7 +24,8 @@ type Client struct {
 
 // callMembers calls all members at once, and returns as soon as check accepts
 // the replies so far, which are indexed by member. isFinal means that every call has ended.
-func callMembers[Request, Response any](ctx context.Context, c Client, members []*cluster.Replica,
+// With retries, a failed call is repeated while a first call runs, so that a member that restarts does not wait for the timeouts of a lost site.
+func callMembers[Request, Response any](ctx context.Context, c Client, members []*cluster.Replica, retries bool,
 	method func(peer.Replica, context.Context, *Request) (*Response, error),
 	makeRequest func(cluster.ReplicaID) *Request, check func(replies []*Response, isFinal bool) error,
 ) error {
@@ -29,11 +34,22 @@ func callMembers[Request, Response any](ctx context.Context, c Client, members [
 		err   error
 	}
 	// The calls outlive a quorum, so that the remaining members take part too.
-	calls := task.StartCalls(c.Scheduler, len(members), func(index int) result {
-		ctx, cancel := c.Scheduler.WithTimeout(ctx, sealStepTimeout)
+	callMember := func(index int) result {
+		ctx, cancel := c.Scheduler.WithTimeout(ctx, SealStepTimeout)
 		defer cancel()
 		reply, err := method(c.Network.Replica(members[index].Address), ctx, makeRequest(members[index].ID))
 		return result{reply, err}
+	}
+	var firstCallCount atomic.Int32
+	firstCallCount.Store(int32(len(members)))
+	defer firstCallCount.Store(0)
+	calls := task.StartCalls(c.Scheduler, len(members), func(index int) result {
+		last := callMember(index)
+		firstCallCount.Add(-1)
+		for retries && last.err != nil && firstCallCount.Load() > 0 && c.Scheduler.Sleep(ctx, callRetryDelay) && firstCallCount.Load() > 0 {
+			last = callMember(index)
+		}
+		return last
 	})
 	replies := make([]*Response, len(members))
 	var failures error

@@ -11,7 +11,8 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-const sealStepTimeout = 3 * time.Second
+// SealStepTimeout bounds each call to a member.
+const SealStepTimeout = 3 * time.Second
 
 // Seal seals a journal on its replicas, copies its tail to a majority, and
 // returns the end to propose. The config store must already show the journal
@@ -24,7 +25,7 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		return &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision,
 			Replica: replica.String(), Target: protocol.MakeTarget(state, replica)}
 	}
-	err := callMembers(ctx, c, members, peer.Replica.Seal, makeSealRequest, func(replies []*pb.SealResponse, isFinal bool) (err error) {
+	err := callMembers(ctx, c, members, true, peer.Replica.Seal, makeSealRequest, func(replies []*pb.SealResponse, isFinal bool) (err error) {
 		// An attested disk may have lost records that a slower member still holds.
 		if !isFinal && slices.ContainsFunc(replies, (*pb.SealResponse).GetAttested) {
 			return protocol.ErrNoSealQuorum
@@ -40,5 +41,5 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 			Replica: replica.String(), Target: protocol.MakeTarget(state, replica)}
 	}
 	checkTail := func(replies []*pb.StoreTailResponse, _ bool) error { return protocol.CheckTailStored(replies) }
-	return seal.End, callMembers(ctx, c, members, peer.Replica.StoreTail, makeTailRequest, checkTail)
+	return seal.End, callMembers(ctx, c, members, true, peer.Replica.StoreTail, makeTailRequest, checkTail)
 }

@@ -53,7 +53,7 @@ func (c Client) IsRunning(ctx context.Context, state *cluster.State, id cluster.
 func (c Client) ReadClocks(ctx context.Context, state *cluster.State, group string) (clocks []int64, err error) {
 	members := state.ListIncludedMembers(group)
 	makeRequest := func(id cluster.ReplicaID) *pb.GetReplicaStatusRequest { return makeStatusRequest(state, id) }
-	err = callMembers(ctx, c, members, peer.Replica.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus, _ bool) error {
+	err = callMembers(ctx, c, members, false, peer.Replica.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus, _ bool) error {
 		clocks = nil
 		for _, reply := range replies {
 			if reply != nil {

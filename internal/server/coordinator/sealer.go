@@ -170,6 +170,20 @@ func listSealingJournals(state *cluster.State) (ids []cluster.JournalID) {
 	return ids
 }
 
+// sealUntilReplicaChanges fails once a member has another record than in state. The attempt
+// would otherwise wait for the timeouts of silent members, although a new disk completes a quorum.
+func (s *sealer) sealUntilReplicaChanges(ctx context.Context, state *cluster.State, journal *cluster.Journal) (uint64, error) {
+	sealContext, cancelSeal := context.WithCancel(ctx)
+	s.scheduler.Go(func() {
+		defer cancelSeal()
+		members := state.ListMembers(journal.Group)
+		_, _ = s.store.WaitUntil(sealContext, func(current *cluster.State) bool { return current.HasAnyReplicaChanged(members) })
+	})
+	end, err := s.sealReplicas(sealContext, state, journal)
+	s.scheduler.AfterFunc(group.SealStepTimeout, cancelSeal) // Until then, the slower members still receive the seal.
+	return end, err
+}
+
 func (s *sealer) finishSeal(ctx context.Context, id cluster.JournalID) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		state := s.store.Snapshot()
@@ -178,7 +192,7 @@ func (s *sealer) finishSeal(ctx context.Context, id cluster.JournalID) {
 			return
 		}
 		err := s.proposals.runSeal(id, func() (cluster.Decision, error) {
-			end, err := s.sealReplicas(ctx, state, journal)
+			end, err := s.sealUntilReplicaChanges(ctx, state, journal)
 			return cluster.DecideEnd(id, end), err
 		})
 		if err == nil {
