@@ -18,3 +18,5 @@ A fix must override the stored peer URLs until a quorum can change them, and was
 **If one resumes at the former address of the other, on a busy core (open).** The other was not ready after 30 s in 3 of 6 runs, because the requests of its join timed out.
 The running two send its messages to that address, and etcd reconnects after each rejection. Without certificates, the TLS handshakes raise their CPU time 7 times, and 5 times with 8e01133.
 A prototype that delays each rejection by 0.5 s was ready within 9 s in 5 of 5 runs. It is not included, because it changes the peer server of every coordinator, and has had no fault tests.
+
+The open cases ended when peer addresses [became immutable](../../decisions/six-members.md#peer-addresses).
