@@ -69,10 +69,3 @@ func (t *ReleaseTracker) Advance(state *State) (released *State) {
 	}
 	return t.released
 }
-
-// PermitsDeletionsOf reports whether s, the head of a chain, has every flush by which a replica with the state other
-// can have freed records. That is false if other frees without a chain, or by a later head, as when s is from an outdated copy.
-func (s *State) PermitsDeletionsOf(other *State) bool {
-	hasSameChain := s.Permits(FormatVersion5) && other.Permits(FormatVersion5) && s.Generation == other.Generation && s.GenerationID == other.GenerationID
-	return (hasSameChain && other.Checkpointed.Revision <= s.Revision) || s.CheckSucceeds(other) == nil
-}

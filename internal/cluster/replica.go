@@ -41,12 +41,23 @@ func SetGroupDraining(group string, isDraining bool) Decision {
 		}
 		for _, member := range members {
 			if next := *member; next.Draining != isDraining {
-				next.Draining = isDraining
+				if next.Draining = isDraining; state.Permits(FormatVersion5) {
+					next.DrainChangeCount++
+				}
 				steps = append(steps, Step{Replica: &next})
 			}
 		}
 		return steps, nil
 	}
+}
+
+// MayHaveChangedDrain reports whether a drain of group can have begun or been canceled since earlier.
+// Before format version 5, that includes any other change of a member's record.
+func (s *State) MayHaveChangedDrain(group string, earlier *State) bool {
+	return slices.ContainsFunc(s.ListMembers(group), func(member *Replica) bool {
+		before := earlier.Replicas[member.ID]
+		return member.Revision > earlier.Revision && (!earlier.Permits(FormatVersion5) || before == nil || before.DrainChangeCount != member.DrainChangeCount)
+	})
 }
 
 // ListAvailableGroups returns the groups that accept new journals, in ascending order.

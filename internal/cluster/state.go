@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-
-	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 // JournalID identifies the journal of one node incarnation, and thereby that
@@ -75,8 +73,10 @@ type Replica struct {
 	IsExcluded bool
 	Rebuilding bool
 	Draining   bool
-	Location   Location
-	Unknown    UnknownFields
+	// DrainChangeCount counts the changes of Draining since format version 5.
+	DrainChangeCount uint64
+	Location         Location
+	Unknown          UnknownFields
 }
 
 // State is a consistent, immutable snapshot of the config store. Successive
@@ -94,7 +94,7 @@ type State struct {
 	// GenerationID distinguishes restores that chose the same Generation, as those onto two copies of an object store can.
 	// It is random, or zero if no restore has set it. The restore of an earlier release keeps that of its base.
 	GenerationID  uint64
-	Promotions    lineage.Promotions
+	Promotions    []uint64 // See lineage.Promotions.
 	FormatVersion FormatVersion
 	Upgrade       Upgrade
 	Settings      Settings

@@ -25,35 +25,3 @@ func (v VersionVector) ComputeHorizon() int64 {
 	}
 	return slices.Sorted(maps.Values(v))[len(v)-MaxWriterCount]
 }
-
-// Includes reports whether v has every transaction of earlier.
-func (v VersionVector) Includes(earlier VersionVector) bool {
-	return v.findMissingRevision(earlier) == 0
-}
-
-// mayHaveRemovedNewestWriter reports whether v cannot show that it has the newest transaction of earlier, because that precedes its horizon.
-func (v VersionVector) mayHaveRemovedNewestWriter(earlier VersionVector) bool {
-	if len(earlier) == 0 {
-		return false
-	}
-	newestRevision := slices.Max(slices.Collect(maps.Values(earlier)))
-	for writer, revision := range earlier {
-		if revision == newestRevision && v[writer] >= revision {
-			return false
-		}
-	}
-	return newestRevision < v.ComputeHorizon()
-}
-
-// findMissingRevision returns the newest transaction of earlier that v lacks, or zero.
-func (v VersionVector) findMissingRevision(earlier VersionVector) (missingRevision int64) {
-	horizon := v.ComputeHorizon()
-	for writer, earlierRevision := range earlier {
-		revision, isRetained := v[writer]
-		mayBeRemoved := !isRetained && earlierRevision < horizon
-		if revision < earlierRevision && !mayBeRemoved {
-			missingRevision = max(missingRevision, earlierRevision)
-		}
-	}
-	return missingRevision
-}

@@ -797,10 +797,11 @@ type ReplicaRecord struct {
 	// The address has changed, and the object store's checkpoint may lack it. Since format version 4.
 	HasNewAddress bool `protobuf:"varint,10,opt,name=has_new_address,json=hasNewAddress,proto3" json:"has_new_address,omitempty"`
 	// A start_token that the checkpoint on the disk has reached. Since format version 4.
-	SavedStartToken uint64 `protobuf:"fixed64,11,opt,name=saved_start_token,json=savedStartToken,proto3" json:"saved_start_token,omitempty"`
-	IsExcluded      bool   `protobuf:"varint,20,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"` // After a promotion without this member, new journals omit it. Format version 5.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	SavedStartToken  uint64 `protobuf:"fixed64,11,opt,name=saved_start_token,json=savedStartToken,proto3" json:"saved_start_token,omitempty"`
+	IsExcluded       bool   `protobuf:"varint,20,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`                     // After a promotion without this member, new journals omit it. Format version 5.
+	DrainChangeCount uint64 `protobuf:"varint,21,opt,name=drain_change_count,json=drainChangeCount,proto3" json:"drain_change_count,omitempty"` // Each start and cancellation of a drain raises it. Format version 5.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -915,6 +916,13 @@ func (x *ReplicaRecord) GetIsExcluded() bool {
 		return x.IsExcluded
 	}
 	return false
+}
+
+func (x *ReplicaRecord) GetDrainChangeCount() uint64 {
+	if x != nil {
+		return x.DrainChangeCount
+	}
+	return 0
 }
 
 // The key that a running coordinator holds in an election. The first release leaves it empty.
@@ -1192,7 +1200,7 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
 	"\blocation\x18\a \x01(\tR\blocation\x12\x1d\n" +
 	"\n" +
-	"non_voters\x18\x14 \x01(\rR\tnonVoters\"\xfd\x02\n" +
+	"non_voters\x18\x14 \x01(\rR\tnonVoters\"\xab\x03\n" +
 	"\rReplicaRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1d\n" +
@@ -1211,7 +1219,8 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	" \x01(\bR\rhasNewAddress\x12*\n" +
 	"\x11saved_start_token\x18\v \x01(\x06R\x0fsavedStartToken\x12\x1f\n" +
 	"\vis_excluded\x18\x14 \x01(\bR\n" +
-	"isExcluded\"~\n" +
+	"isExcluded\x12,\n" +
+	"\x12drain_change_count\x18\x15 \x01(\x04R\x10drainChangeCount\"~\n" +
 	"\x0fCandidateRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12\x1a\n" +

@@ -523,6 +523,13 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DrainChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainChangeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsExcluded {
 		i--
 		if m.IsExcluded {
@@ -1044,6 +1051,9 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	}
 	if m.IsExcluded {
 		n += 3
+	}
+	if m.DrainChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n

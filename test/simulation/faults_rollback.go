@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -104,7 +105,7 @@ func (c *Cluster) isRefusedByAllReplicas(state *cluster.State) bool {
 	advanced.Revision = c.GetState().Revision
 	return !slices.ContainsFunc(c.Replicas, func(r *Replica) bool {
 		saved, err := r.readCheckpoint()
-		return err != nil || advanced.CheckSucceeds(saved) == nil
+		return err != nil || lineage.CheckDescent(&advanced, saved) == nil
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
@@ -186,7 +187,7 @@ func TestRollbackOfAFlushWithoutACheckpoint(t *testing.T) {
 	require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
 	flushed, rolledBack := newWrittenState(1, 11), newWrittenState(2, 12)
 	flushed.Ranges[1].FlushRevision, rolledBack.Writers[1] = flushed.Revision, 10
-	require.Error(t, rolledBack.CheckSucceeds(flushed))
+	require.Error(t, lineage.CheckDescent(rolledBack, flushed))
 	require.NoError(t, saveOnce(t, objects, rolledBack)) // So the collector may delete the objects of the flush.
 	require.Nil(t, new(cluster.ReleaseTracker).Advance(flushed))
 }

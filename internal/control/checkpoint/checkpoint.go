@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -175,12 +176,12 @@ func selectDescendant(a, b *cluster.State) (*cluster.State, error) {
 	if a.Revision < b.Revision {
 		a, b = b, a
 	}
-	err := a.CheckSucceeds(b)
-	if err == nil && a.Revision == b.Revision {
-		err = b.CheckSucceeds(a)
+	relation, missing := lineage.Compare(a, b)
+	if missing == nil && a.Revision == b.Revision && relation != lineage.Same {
+		missing = lineage.CheckDescent(b, a)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w; after a rollback of etcd, run 'phasordb restore --replace'", err)
+	if missing != nil {
+		return nil, fmt.Errorf("%w; after a rollback of etcd, run 'phasordb restore --replace'", missing)
 	}
 	return a, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 // The creation of a journal compares only an absent key, which a restore leaves absent.
@@ -30,7 +31,7 @@ func TestStoreOfEarlierGenerationNeitherReadsNorCommits(t *testing.T) {
 	_ = stale.Commit(ctx, before, []cluster.Step{{Journal: &cluster.Journal{ID: 3}}}) // It waits for a mirror that has stopped.
 	actual, err := fresh.ReadState(t.Context())
 	require.NoError(t, err)
-	if actual.Generation != 1 || actual.Journals[3] != nil || actual.CheckSucceeds(before) != nil {
+	if actual.Generation != 1 || actual.Journals[3] != nil || lineage.CheckDescent(actual, before) != nil {
 		t.Fatalf("state has generation %d and journals %v, expected generation 1 with the ranges and journals from before", actual.Generation, actual.Journals)
 	}
 	ctx, cancel = context.WithTimeout(t.Context(), time.Second)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 )
 
@@ -82,5 +83,5 @@ func TestMarkedStateIsNoAncestorOfAnEarlierState(t *testing.T) {
 	earlier := s.readState()
 	marked, err := s.ReadMarkedState(t.Context())
 	require.NoError(t, err)
-	require.False(t, earlier.Writers.Includes(marked.Writers))
+	require.False(t, lineage.IncludesWriters(earlier.Writers, marked.Writers))
 }

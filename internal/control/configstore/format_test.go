@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
 )
@@ -91,7 +92,7 @@ func TestFinalizationContinuesTheHistory(t *testing.T) {
 
 	reverted := server.Snapshot().Clone()
 	reverted.FormatVersion = cluster.FormatVersion1
-	require.ErrorContains(t, reverted.CheckSucceeds(finalized), "format version 1")
+	require.ErrorContains(t, lineage.CheckDescent(reverted, finalized), "format version 1")
 }
 
 func TestLoadMigratesOnlyAClusterOfVersion1(t *testing.T) {

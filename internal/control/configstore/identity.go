@@ -1,7 +1,6 @@
 package configstore
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"sync"
@@ -9,7 +8,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -23,8 +21,8 @@ var ErrReplaced = errors.New("the config store was replaced or restored, or was 
 // not compare, so a Store neither reads nor changes any history but its first.
 // A finalization continues the history for every program that supports its version.
 type identity struct {
-	etcdClusterID, clusterID, generation, generationID uint64
-	rangeCount                                         uint32
+	lineage.Identity
+	etcdClusterID uint64
 }
 
 // decodeIdentity returns the zero value unless entries has a clusterKey under which this program can run.
@@ -33,7 +31,7 @@ func decodeIdentity(header etcd.Header, entries ...*mvccpb.KeyValue) identity {
 	if err != nil || config.RestoreId != 0 {
 		return identity{}
 	}
-	return identity{header.ClusterID, config.Id, config.Generation, config.GenerationId, config.RangeCount}
+	return identity{lineage.Identity{ClusterID: config.Id, Generation: config.Generation, GenerationID: config.GenerationId, RangeCount: int(config.RangeCount)}, header.ClusterID}
 }
 
 // history records which history a Store uses, and whether etcd has left it.
@@ -120,29 +118,4 @@ func (h *history) makeGuard() etcd.Comparison {
 
 func compareClusterKey(expected string) etcd.Comparison {
 	return etcd.Comparison{Kind: etcd.ValueEquals, Key: clusterKey, Value: expected}
-}
-
-// continuesHistory reports whether state, which was read after earlier, has all of its
-// changes. A snapshot that etcdutl restores with --bump-revision has the same identity
-// and a higher revision, but its records are older than they were in earlier.
-func continuesHistory(state, earlier *cluster.State) bool {
-	isReverted := func(revision, earlierRevision int64) bool {
-		return revision <= earlier.Revision && revision != earlierRevision
-	}
-	if state.CheckSucceeds(earlier) != nil || isReverted(state.Settings.Revision, earlier.Settings.Revision) ||
-		isReverted(state.Stores.Revision, earlier.Stores.Revision) {
-		return false
-	}
-	for index, r := range state.Ranges {
-		before := earlier.Ranges[index]
-		if isReverted(r.Revision, before.Revision) || (!state.IsPartial && r.FlushRevision < before.FlushRevision) {
-			return false
-		}
-	}
-	for id, journal := range state.Journals {
-		if isReverted(journal.Revision, cmp.Or(earlier.Journals[id], &cluster.Journal{}).Revision) {
-			return false
-		}
-	}
-	return true
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
@@ -90,7 +91,7 @@ func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.
 				return err
 			}
 		}
-		if earlier != nil && !continuesHistory(state, earlier.state) {
+		if earlier != nil && lineage.CheckDescent(state, earlier.state) != nil {
 			return ErrReplaced
 		}
 		m.history.recordListing(listing)

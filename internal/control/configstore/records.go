@@ -82,7 +82,7 @@ func encodeJournal(j *cluster.Journal) string {
 
 func encodeReplica(r *cluster.Replica) string {
 	return marshalMessage(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
-		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, IsExcluded: r.IsExcluded, Draining: r.Draining,
+		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, IsExcluded: r.IsExcluded, DrainChangeCount: r.DrainChangeCount, Draining: r.Draining,
 		Location: string(r.Location), StartToken: r.StartToken, SavedStartToken: r.SavedStartToken, HasNewAddress: r.HasNewAddress}) + r.Unknown
 }
 
@@ -296,7 +296,7 @@ func applyReplica(state *cluster.State, entry *mvccpb.KeyValue) error {
 	state.Replicas[id] = &cluster.Replica{ID: id, Revision: entry.ModRevision, GroupSize: int(record.GroupSize),
 		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining,
 		Location: cluster.Location(record.Location), StartToken: record.StartToken, SavedStartToken: record.SavedStartToken,
-		HasNewAddress: record.HasNewAddress, IsExcluded: record.IsExcluded,
+		HasNewAddress: record.HasNewAddress, IsExcluded: record.IsExcluded, DrainChangeCount: record.DrainChangeCount,
 		Unknown: record.GetUnknownFields()}
 	return nil
 }

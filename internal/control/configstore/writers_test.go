@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 )
 
@@ -18,12 +19,12 @@ func TestCheckpointRevealsAHistoryThatLacksItsLastTransaction(t *testing.T) {
 	saved, err := DecodeCheckpoint(EncodeCheckpoint(s.Snapshot()))
 	require.NoError(t, err)
 	s.update(cluster.SetRetention(2 * time.Hour))
-	require.NoError(t, s.Snapshot().CheckSucceeds(saved))
+	require.NoError(t, lineage.CheckDescent(s.Snapshot(), saved))
 	require.Len(t, s.Snapshot().Writers, len(saved.Writers), "the writers were not reused")
 
 	s.commitOperations(etcd.Operation{Kind: etcd.DeletePrefix, Key: writerPrefix})
 	s.update(cluster.SetRetention(3 * time.Hour))
-	require.ErrorContains(t, s.Snapshot().CheckSucceeds(saved), "lacks the change")
+	require.ErrorContains(t, lineage.CheckDescent(s.Snapshot(), saved), "lacks the change")
 	for id := range saved.Writers {
 		require.NotContains(t, s.Snapshot().Writers, id, "a writer continued without its previous transaction")
 	}
@@ -45,5 +46,5 @@ func TestCompactionKeepsTheNewestWriters(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, after.Writers, cluster.WriterID(127))
 	require.Contains(t, after.Writers, cluster.WriterID(128))
-	require.NoError(t, after.CheckSucceeds(before))
+	require.NoError(t, lineage.CheckDescent(after, before))
 }

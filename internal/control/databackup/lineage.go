@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
@@ -31,7 +32,7 @@ func checkLineage(ctx context.Context, sourceObjects objectstore.Store, source, 
 // includesBackup takes a state with the generation number of backup. The backup of an earlier release has no GenerationID.
 func includesBackup(state, backup *cluster.State) bool {
 	isSameGeneration := backup.GenerationID == 0 || backup.GenerationID == state.GenerationID
-	return isSameGeneration && state.Revision >= backup.Revision && state.Writers.Includes(backup.Writers)
+	return isSameGeneration && state.Revision >= backup.Revision && lineage.IncludesWriters(state.Writers, backup.Writers)
 }
 
 // findAncestor returns the last state of generation that source continues, or nil unless source has taken the place of that generation.

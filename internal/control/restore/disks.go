@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 // listNeededReplicas returns the replicas in order, without the excluded ones and those of drained groups.
@@ -55,7 +56,7 @@ func (d *disk) hasFinishedRebuild(record *cluster.Replica, generation uint64) bo
 
 // isNewTo is also true for a disk that has joined a rolled-back config store, which is reported as a divergence.
 func (d *disk) isNewTo(base *cluster.State) bool {
-	return d.id == 0 || (d.checkpoint != nil && base.CheckSucceeds(d.checkpoint) != nil)
+	return d.id == 0 || (d.checkpoint != nil && lineage.CheckDescent(base, d.checkpoint) != nil)
 }
 
 // computeRank orders the disks that answer for one member. A superseded one has the lowest rank.

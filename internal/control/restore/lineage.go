@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 // candidate is a saved state from which a restore could start.
@@ -13,7 +14,7 @@ type candidate struct {
 	source string
 	// disk is nil unless state is the checkpoint of a replica.
 	disk *disk
-	// isCompared is set if the replaced config store is at least as new as state. contradiction is then its CheckSucceeds.
+	// isCompared is set if the replaced config store is at least as new as state. contradiction is then the change that it lacks.
 	isCompared    bool
 	contradiction error
 }
@@ -22,13 +23,13 @@ type candidate struct {
 // the version vector, only those show that a checkpoint of a rolled-back history lacks a change.
 func (c *candidate) compareWithReplaced(replaced *cluster.State) {
 	if replaced != nil && replaced.Generation == c.state.Generation && replaced.Revision >= c.state.Revision {
-		c.isCompared, c.contradiction = true, replaced.CheckSucceeds(c.state)
+		c.isCompared, c.contradiction = true, lineage.CheckDescent(replaced, c.state)
 	}
 }
 
 // checkSucceeds also fails if the replaced config store descends from c, and not from other.
 func (c candidate) checkSucceeds(other candidate) error {
-	err := c.state.CheckSucceeds(other.state)
+	err := lineage.CheckDescent(c.state, other.state)
 	if err == nil && c.isCompared && c.contradiction == nil {
 		return other.contradiction
 	}
@@ -56,13 +57,13 @@ func chooseBase(candidates []candidate, head *cluster.State) (base candidate, ri
 
 // permitsAllDeletions relies on the checkpoint that a replica saves before it frees anything.
 func permitsAllDeletions(head *cluster.State, candidates []candidate) bool {
-	return !slices.ContainsFunc(candidates, func(other candidate) bool { return !head.PermitsDeletionsOf(other.state) })
+	return !slices.ContainsFunc(candidates, func(other candidate) bool { return !lineage.PermitsDeletionsOf(head, other.state) })
 }
 
 // hasWritesBelow reports whether c is a disk of another history than head, with writes of an epoch that head
 // would not replay. Each history can have given that epoch to another journal.
 func (c candidate) hasWritesBelow(head *cluster.State) bool {
-	if c.disk == nil || c.state.CheckSucceeds(head) == nil || head.CheckSucceeds(c.state) == nil {
+	if relation, _ := lineage.Compare(c.state, head); c.disk == nil || relation != lineage.Diverged {
 		return false
 	}
 	for _, journal := range c.disk.journals {
@@ -104,7 +105,7 @@ func describeDivergences(base candidate, candidates []candidate) (risks []string
 // isLostDiskOf reports whether c is from a new disk that joined another history, at the address of a member
 // of base. The plan counts that member as lost, and fewer than a majority of a group acknowledge no write.
 func (c candidate) isLostDiskOf(base *cluster.State) bool {
-	if c.disk == nil || c.state.CheckSucceeds(base) == nil {
+	if c.disk == nil || lineage.CheckDescent(c.state, base) == nil {
 		return false
 	}
 	record := base.Replicas[c.disk.replica]
@@ -114,7 +115,7 @@ func (c candidate) isLostDiskOf(base *cluster.State) bool {
 // findCommonAncestor returns a state that every mix of the ranges of base and stored continues. Unless base is known
 // to descend from stored, that is an empty state at the start of the generation of base, with its replicas.
 func findCommonAncestor(base, stored *cluster.State) *cluster.State {
-	if base.Generation == stored.Generation && base.CheckSucceeds(stored) == nil {
+	if base.Generation == stored.Generation && lineage.CheckDescent(base, stored) == nil {
 		return stored
 	}
 	first := cluster.NewState(base.ClusterID, len(base.Ranges))

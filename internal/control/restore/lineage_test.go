@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
 )
@@ -121,7 +122,7 @@ func TestCheckpointOfAnotherRestoreWithTheSameGenerationIsNoAncestor(t *testing.
 	require.Equal(t, interrupted.GenerationID, stored.GenerationID)
 	base := stored.Clone()
 	base.GenerationID, base.Revision = 12, stored.Revision+1
-	require.ErrorContains(t, base.CheckSucceeds(stored), "of another restore")
+	require.ErrorContains(t, lineage.CheckDescent(base, stored), "of another restore")
 	require.Equal(t, base.GenerationID, findCommonAncestor(base, stored).GenerationID)
 }
 

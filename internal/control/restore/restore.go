@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
@@ -174,7 +175,7 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 // registerSavedNodes rebuilds a lost or rolled-back registry of nodes.
 // A cluster without any of the former replicas is a copy, with nodes of its own.
 func (r *restorer) registerSavedNodes(ctx context.Context, store *configstore.Store) error {
-	isRegistryCurrent := r.replaced != nil && r.replaced.CheckSucceeds(r.result.Base) == nil
+	isRegistryCurrent := r.replaced != nil && lineage.CheckDescent(r.replaced, r.result.Base) == nil
 	if isRegistryCurrent || !r.hasFormerReplica {
 		return nil
 	}
@@ -322,7 +323,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	} else if r.stored == nil && cluster.CompareVersions(r.storedVersion, base) > 0 {
 		risks = append(risks, "the newest checkpoint is unreadable, so objects that the restored state needs may have been collected")
 	} else if r.stored != nil {
-		if err := base.CheckKeepsAcknowledged(r.stored); err != nil {
+		if err := lineage.CheckKeepsAcknowledged(base, r.stored); err != nil {
 			risks = append(risks, fmt.Sprintf("the state of %s may not continue that of the object store: %v", r.result.Source, err))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/series"
 )
@@ -74,5 +75,5 @@ func (r *restorer) isStoreMoved(ctx context.Context, stored *cluster.State) (boo
 // canReplayFlushes reports whether the journals still hold each flush of base that stored lacks, and no snapshot needs its objects.
 func (r *restorer) canReplayFlushes(base, stored *cluster.State) bool {
 	hasSameSnapshots := maps.EqualFunc(base.Snapshots, stored.Snapshots, func(a, b *cluster.Snapshot) bool { return a.ID == b.ID && a.Creator == b.Creator })
-	return hasSameSnapshots && stored.PermitsDeletionsOf(base) && permitsAllDeletions(stored, r.candidates)
+	return hasSameSnapshots && lineage.PermitsDeletionsOf(stored, base) && permitsAllDeletions(stored, r.candidates)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -53,7 +54,7 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 	if runningCount == 0 {
 		return nil // Replicas that refuse the config store answer only once the restore has begun.
 	}
-	if r.stored != nil && current.CheckSucceeds(r.stored) == nil {
+	if r.stored != nil && lineage.CheckDescent(current, r.stored) == nil {
 		_, rootRisks, err := r.verifyRoots(ctx, current, r.stored)
 		if err != nil {
 			return err
@@ -84,7 +85,7 @@ func (r *restorer) describeMissingGeneration(state *cluster.State) (risks []stri
 // state registered after the newest checkpoint. Its superseded disk can answer, but lacks the later writes.
 func (r *restorer) describeSilentReplacements(answers []answer) (risks []string) {
 	// A rolled-back state can name a machine that was retired, at any revision.
-	if r.replaced == nil || r.replaced.CheckSucceeds(r.result.Base) != nil {
+	if r.replaced == nil || lineage.CheckDescent(r.replaced, r.result.Base) != nil {
 		return nil
 	}
 	plannedAddresses := listAddresses(r.result.Base)

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
@@ -146,7 +147,9 @@ func CheckStoreContents(ctx context.Context, dependencies Dependencies, objects 
 		// Only a confirmed node replaces it, so it must not block the check.
 		return checkLaterRoots(ctx, dependencies, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
 	}
-	checkDescent := func() error { return cmp.Or(state.CheckSucceeds(saved), state.CheckKeepsAcknowledged(saved)) }
+	checkDescent := func() error {
+		return cmp.Or(lineage.CheckDescent(state, saved), lineage.CheckKeepsAcknowledged(state, saved))
+	}
 	if err == nil && checkDescent() != nil { // The mirror may be behind.
 		state, err = dependencies.ConfigStore.ReadState(ctx)
 	}

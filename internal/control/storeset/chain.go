@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 )
 
@@ -48,7 +49,7 @@ func (s *Set) SaveCheckpoint(ctx context.Context, state *cluster.State) error {
 		// The remaining stores must record the exclusion, or a restore would take the excluded store for a complete one.
 		latest, err := s.configStore.ReadState(ctx)
 		if err == nil {
-			err = latest.CheckSucceeds(state)
+			err = lineage.CheckDescent(latest, state)
 		}
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -37,7 +38,7 @@ func SelectNewest(ctx context.Context, scheduler task.Scheduler, stores []Config
 		if olderHead == nil {
 			continue
 		}
-		if err := newestHead.CheckSucceeds(olderHead); err != nil {
+		if err := lineage.CheckDescent(newestHead, olderHead); err != nil {
 			return Config{}, fmt.Errorf("the checkpoints of object stores %q and %q have diverged (%w); run the restore with each alone, "+
 				"and keep the other store: it succeeds without --accept-data-loss only for one that has every acknowledged write", newest.Name, older.Name, err)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
@@ -125,7 +126,7 @@ func (c *copier) readState(ctx context.Context) (*cluster.State, error) {
 }
 
 func (c *copier) acceptState(state *cluster.State) error {
-	if err := state.CheckSucceeds(cmp.Or(c.lastState, state)); err != nil {
+	if err := lineage.CheckDescent(state, cmp.Or(c.lastState, state)); err != nil {
 		return refusal{err}
 	}
 	c.lastState = state

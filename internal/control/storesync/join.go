@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/control/storeset"
@@ -171,7 +172,7 @@ func (s *Service) readAncestor(ctx context.Context, member *storeset.Member) (*c
 	} else if err != nil {
 		return nil, err
 	}
-	divergence := state.CheckSucceeds(head)
+	divergence := lineage.CheckDescent(state, head)
 	if divergence == nil && head.Generation < state.Generation {
 		isSuccessor, err := checkpoint.IsSuccessor(ctx, s.Stores, state, head)
 		if err != nil {

@@ -17,7 +17,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 type constantStateReader struct{ state *cluster.State }
@@ -32,16 +31,21 @@ func TestGroupIsAnnouncedAgainAfterACanceledDrain(t *testing.T) {
 	state, objects := cluster.NewState(7, 1), memory.New()
 	state.Settings.FormerNames = formernames.None
 	member := &cluster.Replica{ID: cluster.ReplicaID{Group: "a"}, GroupSize: 1, Address: "host:1", DiskID: 1, Revision: 2, Draining: true}
+	announced := state.Clone()
+	announced.Replicas[member.ID], announced.Revision = &cluster.Replica{ID: member.ID, GroupSize: 1, Revision: 1}, 1
 	state.Replicas[member.ID], state.Revision = member, 2
 	require.NoError(t, checkpoint.Save(t.Context(), objects, state))
-	n := &Node{scheduler: task.System, objects: storeset.New(task.System, constantStateReader{state}, "", storeset.Config{Objects: objects}), addresses: new(addressRecorder), announcedGroup: "a", announcedRevision: 1}
+	n := &Node{scheduler: task.System, objects: storeset.New(task.System, constantStateReader{state}, "", storeset.Config{Objects: objects}), addresses: new(addressRecorder), announcedGroup: "a", announcedState: announced}
 	n.configStore = struct{ ConfigStore }{} // A complete state needs no read.
 	n.rootSaver = newRootSaver(n)
 	n.identity = storeidentity.Dependencies{
 		Scheduler: task.System, ConfigStore: constantStateReader{state}, Stores: n.objects,
 		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 	}
-	member.Draining, member.Revision, state.Revision = false, 3, 3
+	steps, err := cluster.SetGroupDraining("a", false)(state)
+	require.NoError(t, err)
+	*member = *steps[0].Replica
+	member.Revision, state.Revision = 3, 3
 	require.NoError(t, n.announceGroup(t.Context(), state, "a"))
 	require.Equal(t, state.Revision, readSavedRevision(t, objects))
 }
@@ -63,7 +67,7 @@ func TestSealedNodeRejoinsWithoutACheckpointAfterTheRestartOfAReplica(t *testing
 
 func TestSealedNodeRejoinsWithoutACheckpointAfterAnUnobservedRestartOfAReplica(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
-		expectedfailure.RequireFailure(t, f.checkRejoinWithoutCheckpoint(f.makeReplicaRestart()), "saved a checkpoint")
+		require.NoError(t, f.checkRejoinWithoutCheckpoint(f.makeReplicaRestart()))
 	})
 }
 

@@ -155,8 +155,8 @@ type Node struct {
 	next cluster.Journal
 	// announcedGroup is the group of the last journal, which a checkpoint names.
 	announcedGroup string
-	// announcedRevision is a revision up to which announcedGroup was not drained: it was chosen then, or had the journal.
-	announcedRevision int64
+	// announcedState is a state up to which announcedGroup was not drained: it was chosen then, or had the journal.
+	announcedState *cluster.State
 	// supersededJournal is the last journal that was drained only for a change of group.
 	supersededJournal atomic.Uint64
 }
@@ -263,7 +263,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
 		n.waitBeforeRejoining(ctx, journal.ID)
 		if last := getLastState(); last != nil {
-			n.next.Draining, n.announcedRevision = last.Journals[journal.ID].Draining, last.Revision
+			n.next.Draining, n.announcedState = last.Journals[journal.ID].Draining, last
 		}
 	}
 	return nil
@@ -319,7 +319,7 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 		n.next.Group = n.findAnnouncedGroup(ctx, state)
 		return nil, err
 	}
-	n.announcedGroup, n.announcedRevision = journal.Group, state.Revision
+	n.announcedGroup, n.announcedState = journal.Group, state
 	journal.Location, journal.NonVoters = n.config.Location, state.GetExcludedMembers(journal.Group)
 	n.configStore.SetOwner(id)
 	if err := n.configStore.Commit(ctx, state, []cluster.Step{{Journal: &journal}}); err != nil {

@@ -168,9 +168,8 @@ func (n *Node) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb
 // that a restore knows every replica that can hold a write.
 func (n *Node) announceGroup(ctx context.Context, state *cluster.State, group string) error {
 	isInGroup := func(journal *cluster.Journal) bool { return journal.Group == group }
-	// A changed record can be that of a canceled drain, and a restore omits a group that its checkpoint shows as drained.
-	hasChanged := func(member *cluster.Replica) bool { return member.Revision > n.announcedRevision }
-	isAnnounced := group == n.announcedGroup && !slices.ContainsFunc(state.ListMembers(group), hasChanged)
+	// A restore omits a group that its checkpoint shows as drained, so a canceled drain needs another one.
+	isAnnounced := group == n.announcedGroup && !state.MayHaveChangedDrain(group, n.announcedState)
 	if isAnnounced || slices.ContainsFunc(state.ListJournals(), isInGroup) {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
@@ -76,7 +77,7 @@ func (w *checkpointWriter) publishState(state *cluster.State, isFromPeer bool) e
 	defer w.mutex.Unlock()
 	saved := w.saved.Load()
 	if (isFromPeer || w.isFromPeer.Load()) && state.Revision >= saved.Revision {
-		if err := state.CheckSucceeds(saved); err != nil {
+		if err := lineage.CheckDescent(state, saved); err != nil {
 			return fmt.Errorf("%w: %w", errOtherHistory, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/store"
@@ -48,7 +49,7 @@ func (r *Replica) applyPeerCheckpoint(ctx context.Context, state *cluster.State,
 	if err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err := checkpoint.CheckSucceeds(r.configStore.Snapshot()); err != nil {
+	if err := lineage.CheckDescent(checkpoint, r.configStore.Snapshot()); err != nil {
 		return err
 	}
 	if err := r.checkClone(checkpoint); err != nil {

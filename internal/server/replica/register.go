@@ -226,7 +226,7 @@ func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
 		}
 		return nil, diskid.Remove(r.directory)
 	}
-	err = cmp.Or(state.CheckSucceeds(saved), r.checkStoredRefusal(state, saved))
+	err = cmp.Or(lineage.CheckDescent(state, saved), r.checkStoredRefusal(state, saved))
 	if errors.Is(err, lineage.ErrPromotedTwice) {
 		return nil, errors.New("this disk belongs to a part of the cluster that was promoted separately; empty its directory to give up the writes of that part")
 	}
