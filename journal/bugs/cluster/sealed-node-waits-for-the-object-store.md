@@ -8,7 +8,7 @@ had opened. Each start of a replica is such a change.
 
 **Fix.** A group that has a journal is not drained, so only the changes after the last state with the node's journal count.
 
-**Open.** A replica's restart that the node learns of only with the deletion of its journal still makes it wait. The record does not show which field has changed.
-That needs the revision of the last drain in the record, which earlier releases would not set.
+**Second fix.** A replica's restart that the node learned of only with the deletion of its journal still made it wait, because the record did not show which field had changed.
+From format version 5, the record counts the changes of its drain, and the node compares that count. A revision would not do, because a transaction does not know its own.
 
-**Tests.** `TestSealedNodeRejoinsWithoutACheckpointAfterTheRestartOfAReplica`, and the expected failure `TestSealedNodeRejoinsWithoutACheckpointAfterAnUnobservedRestartOfAReplica`.
+**Tests.** `TestSealedNodeRejoinsWithoutACheckpointAfterTheRestartOfAReplica`, and `TestSealedNodeRejoinsWithoutACheckpointAfterAnUnobservedRestartOfAReplica`.
