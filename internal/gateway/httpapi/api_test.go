@@ -207,7 +207,7 @@ func testInvalidQueriesNameTheCause(t *testing.T, s *testServer) {
 		"GET /v1/deletions?since=1799504366":         "400 1970",
 		"GET /v1/audit?start=20240131":               "400 1970",
 		"GET /v1/audit?end=1799504366":               "400 1970",
-		"GET /v1/latest?stream=a&format=arrow":       "400 json or csv",
+		"GET /v1/conflicts?stream=a&format=arrow":    "400 json or csv",
 		"GET /v1/join?stream=unknown":                "404 does not exist",
 		"DELETE /v1/points?stream=a&start=1":         "400 start and end",
 		"DELETE /v1/streams?prefix=a":                "400 prefix",
