@@ -18,7 +18,7 @@ type aggregatorProtocol struct {
 }
 
 func (w *Writer) connectAggregator(aggregator *producer.Aggregator) *writeConnection {
-	target := dialTarget{w.client.dialer, aggregator.Address, transport.AggregatePath, aggregator.StartAt}
+	target := dialTarget{w.client.dialer, aggregator.Address, transport.AggregatePath, aggregator.StartAt, nil}
 	return w.startConnection(target, &aggregatorProtocol{writer: w, aggregator: aggregator})
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/producer"
@@ -33,6 +34,7 @@ type dialTarget struct {
 	dialer        *transport.Dialer
 	address, path string
 	startAt       time.Time
+	firstMessages []pb.Message
 }
 
 // writeConnection does the I/O of one session or aggregator of a Writer's queue.
@@ -63,7 +65,7 @@ func (c *writeConnection) runProtocol(ctx context.Context, target dialTarget) (e
 	if !task.System.Sleep(ctx, time.Until(target.startAt)) {
 		return ctx.Err()
 	}
-	c.conn, err = target.dialer.DialFramed(ctx, target.address, target.path)
+	c.conn, err = target.dialer.DialFramed(ctx, target.address, target.path, target.firstMessages...)
 	if err != nil {
 		return err
 	}

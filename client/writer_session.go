@@ -17,12 +17,11 @@ type sessionProtocol struct {
 }
 
 func (w *Writer) connectSession(session *producer.Session) *writeConnection {
-	target := dialTarget{w.client.dialer.ForwardThrough(session.Forwarder), session.Address, transport.WritePath, session.StartAt}
+	target := dialTarget{w.client.dialer.ForwardThrough(session.Forwarder), session.Address, transport.WritePath, session.StartAt, []pb.Message{session.Hello}}
 	return w.startConnection(target, &sessionProtocol{writer: w, session: session})
 }
 
 func (p *sessionProtocol) receiveMessages(conn *transport.Conn) error {
-	conn.Send(p.session.Hello)
 	return transport.ReceiveEach(conn, func(response *pb.WriteResponse, mayBlock bool) error {
 		if response.Refusal != nil && !mayBlock {
 			return transport.ErrWouldBlock // A refusal can move many mutations.

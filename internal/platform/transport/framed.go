@@ -18,7 +18,8 @@ const (
 	// LengthPrefixBytes is the size of the length before each message.
 	LengthPrefixBytes = 4
 
-	readBufferBytes = 16 << 10
+	readBufferBytes   = 16 << 10
+	maxTLSRecordBytes = 16 << 10
 	// A larger frame is written by a goroutine, so that the copy into the kernel
 	// does not delay the sender.
 	maxInlineWriteBytes = 256 << 10
@@ -50,11 +51,12 @@ type Conn struct {
 	reader *bufio.Reader
 	input  frameInput
 
-	mutex        sync.Mutex
-	backlog      net.Buffers
-	backlogBytes int
-	isWriting    bool
-	isClosing    bool
+	mutex         sync.Mutex
+	backlog       net.Buffers
+	backlogBytes  int
+	isWriting     bool
+	isClosing     bool
+	joinedRecords *[]byte // It is nil except during joinRecords.
 }
 
 // newConn takes over conn. buffered holds bytes that were already read from it.
@@ -94,7 +96,12 @@ func (c *Conn) Send(message pb.Message) { c.SendFrame(EncodeFrame(message)) }
 func (c *Conn) SendFrame(frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosing {
+	c.sendBytes(frame, func(unsent []byte) []byte { return unsent })
+}
+
+// sendBytes queues the result of retain for what the socket does not accept at once. It requires the mutex.
+func (c *Conn) sendBytes(frame []byte, retain func([]byte) []byte) {
+	if c.isClosing || len(frame) == 0 {
 		return
 	}
 	if !c.isWriting && len(frame) <= maxInlineWriteBytes {
@@ -102,7 +109,7 @@ func (c *Conn) SendFrame(frame []byte) {
 			return
 		}
 	}
-	c.backlog = append(c.backlog, frame)
+	c.backlog = append(c.backlog, retain(frame))
 	c.backlogBytes += len(frame)
 	if !c.isWriting {
 		c.isWriting = true
@@ -112,7 +119,9 @@ func (c *Conn) SendFrame(frame []byte) {
 
 // tryWrite returns the number of bytes that it sent without blocking.
 func (c *Conn) tryWrite(frame []byte) (count int) {
-	if c.records != nil {
+	if c.records != nil && len(frame) > maxTLSRecordBytes {
+		c.records.joinRecords(func() { count, _ = c.stream.Write(frame) })
+	} else if c.records != nil {
 		count, _ = c.stream.Write(frame) // writeBacklog encounters the error again.
 	} else if c.socket != nil {
 		count = c.socket.tryWrite(frame)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -34,7 +35,7 @@ func (r *recordConn) Read(data []byte) (int, error) {
 
 func (r *recordConn) Write(data []byte) (int, error) {
 	if framed := r.framed.Load(); framed != nil {
-		framed.SendFrame(bytes.Clone(data))
+		framed.sendRecord(data)
 		return len(data), nil
 	}
 	r.releaseHandshakePermit()
@@ -45,6 +46,33 @@ func (r *recordConn) Close() error {
 	r.releaseHandshakePermit()
 	defer r.peer.leavePool()
 	return r.Conn.Close()
+}
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// joinRecords calls write, and sends the TLS records that it produces with one system call. Its calls are not concurrent.
+func (c *Conn) joinRecords(write func()) {
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	c.mutex.Lock()
+	*buffer, c.joinedRecords = (*buffer)[:0], buffer
+	c.mutex.Unlock()
+	write()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.joinedRecords = nil
+	c.sendBytes(*buffer, bytes.Clone)
+}
+
+// sendRecord does not retain record.
+func (c *Conn) sendRecord(record []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.joinedRecords != nil {
+		*c.joinedRecords = append(*c.joinedRecords, record...)
+	} else {
+		c.sendBytes(record, bytes.Clone)
+	}
 }
 
 // attachRecordConn gives conn the fast path, and returns the Conn that sends

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,8 +30,9 @@ const (
 )
 
 // DialFramed opens the framed stream at path. The connection closes when ctx ends.
-func (d *Dialer) DialFramed(ctx context.Context, address, path string) (*Conn, error) {
-	upgraded, buffered, err := d.dialUpgraded(ctx, address, path)
+// The messages travel with the request for the upgrade, which saves a round trip.
+func (d *Dialer) DialFramed(ctx context.Context, address, path string, messages ...pb.Message) (*Conn, error) {
+	upgraded, buffered, err := d.dialUpgraded(ctx, address, path, messages...)
 	if err != nil {
 		return nil, err
 	}
@@ -42,13 +45,13 @@ func (d *Dialer) DialFramed(ctx context.Context, address, path string) (*Conn, e
 }
 
 // dialUpgraded returns a connection after its upgrade, and the reader that has read the response.
-func (d *Dialer) dialUpgraded(ctx context.Context, address, path string) (net.Conn, *bufio.Reader, error) {
+func (d *Dialer) dialUpgraded(ctx context.Context, address, path string, messages ...pb.Message) (net.Conn, *bufio.Reader, error) {
 	conn, err := d.connect(ctx, address)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = closeWithoutBlocking(conn) })()
-	buffered, err := d.upgrade(ctx, conn, address, path)
+	buffered, err := d.upgrade(ctx, conn, address, path, messages)
 	if err != nil {
 		_ = closeWithoutBlocking(conn)
 		return nil, nil, fmt.Errorf("open stream %s%s: %w", address, path, err)
@@ -56,7 +59,7 @@ func (d *Dialer) dialUpgraded(ctx context.Context, address, path string) (net.Co
 	return conn, buffered, nil
 }
 
-func (d *Dialer) upgrade(ctx context.Context, conn net.Conn, address, path string) (*bufio.Reader, error) {
+func (d *Dialer) upgrade(ctx context.Context, conn net.Conn, address, path string, messages []pb.Message) (*bufio.Reader, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.URL(address)+path, nil)
 	if err != nil {
 		return nil, err
@@ -68,7 +71,14 @@ func (d *Dialer) upgrade(ctx context.Context, conn net.Conn, address, path strin
 	}
 	d.setHeaders(request)
 	_ = conn.SetDeadline(time.Now().Add(upgradeTimeout))
-	if err := request.Write(conn); err != nil {
+	var output bytes.Buffer
+	if err := request.Write(&output); err != nil {
+		return nil, err
+	}
+	for _, message := range messages {
+		output.Write(EncodeFrame(message))
+	}
+	if _, err := output.WriteTo(conn); err != nil {
 		return nil, err
 	}
 	reader := bufio.NewReader(conn)

@@ -268,7 +268,9 @@ func (r *Replica) runSync(ctx context.Context) {
 		r.detector.beginSync()
 		acknowledge, err := r.store.Sync()
 		r.detector.endSync()
-		if err == nil {
+		if err == nil && r.store.CountQueued() == 0 {
+			acknowledge() // No sync waits for it, and a goroutine would wake another thread.
+		} else if err == nil {
 			r.scheduler.Go(acknowledge)
 		} else if !series.HasCode(r.checkDisk(err), series.CodeJournalFull) {
 			return
