@@ -11,7 +11,7 @@ const (
 	partOverheadPoints = 4
 	// A link with maxSmallRequests unacknowledged requests delays its small parts.
 	// Load then makes requests larger, instead of queues longer.
-	maxSmallRequests = 1
+	maxSmallRequests = 2
 	// That delay ends at the first tick after maxDelayIntervals, so a long round trip does not add to it.
 	maxDelayIntervals = 10
 	// An advertised request interval applies for one to two times intervalLifetime.
