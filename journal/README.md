@@ -29,6 +29,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [One mechanism makes retries safe](decisions/one-mechanism-for-retries.md)
 - [Connection storms](decisions/connection-storms.md)
 - [The cost of a point in `peer`](decisions/cost-of-a-point.md)
+- [Placement keys, and the cost of the write path](decisions/locality.md)
 - [96 M points/s, and 256 nodes](decisions/scale.md)
 
 ### Load and memory
