@@ -40,6 +40,8 @@ type Store struct {
 	CopiedBytes      uint64
 	// Reason explains why an absent store has left, or cannot join.
 	Reason string
+	// AwaitsCheckpoint is set from the end of a join until the next checkpoint. Until then, the head of the store can lack flushes whose records are freed.
+	AwaitsCheckpoint bool
 }
 
 // StoreList has the object stores of a cluster in the order of their names. It is empty until a second one
@@ -78,9 +80,12 @@ func (l StoreList) HasLeft(store Store) bool {
 	return l.JoinCount >= store.JoinNumber && (!isFound || current.State == StoreAbsent || current.JoinNumber != store.JoinNumber)
 }
 
-// MayLeave reports whether another store than name is synchronized.
+// IsSelfSufficient reports whether the cluster can continue with this store alone.
+func (s Store) IsSelfSufficient() bool { return s.State == StoreSynchronized && !s.AwaitsCheckpoint }
+
+// MayLeave reports whether another store than name is self-sufficient.
 func (l StoreList) MayLeave(name string) bool {
-	return slices.ContainsFunc(l.Select(StoreSynchronized), func(store Store) bool { return store.Name != name })
+	return slices.ContainsFunc(l.Stores, func(store Store) bool { return store.Name != name && store.IsSelfSufficient() })
 }
 
 // changeStores returns the step that stores the result of change, which may modify its argument.
@@ -166,7 +171,15 @@ func RecordJoinProgress(joining Store) Decision {
 // CompleteJoin makes a store synchronized, unless it has left since joining was read.
 func CompleteJoin(joining Store) Decision {
 	return changeStore(joining, func(_ *StoreList, store *Store) error {
-		*store = Store{Name: store.Name, JoinNumber: store.JoinNumber}
+		*store = Store{Name: store.Name, JoinNumber: store.JoinNumber, AwaitsCheckpoint: true}
+		return nil
+	})
+}
+
+// RecordStoreCheckpoint clears Store.AwaitsCheckpoint. It must follow the checkpoint of a state that has the record synchronized.
+func RecordStoreCheckpoint(synchronized Store) Decision {
+	return changeStore(synchronized, func(_ *StoreList, store *Store) error {
+		store.AwaitsCheckpoint = false
 		return nil
 	})
 }

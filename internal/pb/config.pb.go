@@ -351,7 +351,8 @@ type StoreRecord struct {
 	JoinNumber       uint64                 `protobuf:"varint,3,opt,name=join_number,json=joinNumber,proto3" json:"join_number,omitempty"`                     // The join_count with which the store last began to join.
 	CopiedRangeCount uint32                 `protobuf:"varint,4,opt,name=copied_range_count,json=copiedRangeCount,proto3" json:"copied_range_count,omitempty"` // A joining store has all objects of the ranges below this index.
 	CopiedBytes      uint64                 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	Reason           string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"` // Why an absent store has left, or cannot join.
+	Reason           string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                                              // Why an absent store has left, or cannot join.
+	AwaitsCheckpoint bool                   `protobuf:"varint,7,opt,name=awaits_checkpoint,json=awaitsCheckpoint,proto3" json:"awaits_checkpoint,omitempty"` // The store has joined, and no checkpoint has followed yet. No other store can leave it alone.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -426,6 +427,13 @@ func (x *StoreRecord) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StoreRecord) GetAwaitsCheckpoint() bool {
+	if x != nil {
+		return x.AwaitsCheckpoint
+	}
+	return false
 }
 
 // Key "range/INDEX". An absent key is a range that never had an owner.
@@ -1162,7 +1170,7 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x0fStoreListRecord\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x01 \x01(\x04R\tjoinCount\x120\n" +
-	"\x06stores\x18\x02 \x03(\v2\x18.phasordb.v1.StoreRecordR\x06stores\"\xda\x01\n" +
+	"\x06stores\x18\x02 \x03(\v2\x18.phasordb.v1.StoreRecordR\x06stores\"\x87\x02\n" +
 	"\vStoreRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.phasordb.v1.StoreStateR\x05state\x12\x1f\n" +
@@ -1170,7 +1178,8 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"joinNumber\x12,\n" +
 	"\x12copied_range_count\x18\x04 \x01(\rR\x10copiedRangeCount\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xe1\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12+\n" +
+	"\x11awaits_checkpoint\x18\a \x01(\bR\x10awaitsCheckpoint\"\xe1\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

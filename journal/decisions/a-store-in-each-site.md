@@ -19,7 +19,7 @@ Replication by the S3 server was not an option: it is asynchronous, so a flush w
 
 ## The model
 
-`test/modelcheck/stores_test.go` has two stores, two flushes, two writers of checkpoints, two exclusions, a join and a rollback, in four searches with different bounds. Each of ten removed rules causes a violation.
+`test/modelcheck/stores_test.go` has two stores, two flushes, two writers of checkpoints, two exclusions, a join and a rollback, in four searches with different bounds. With two flushes in the last search too, they had 5.8 million states and took 37 s, so the test has one there. Each of eleven removed rules causes a violation.
 Writing it revealed one hole. After a rollback of only flushes, a running join could complete although it had copied a root of the lost history. So each state that a join reads must descend from
 the previous one, and progress is stored only after a checkpoint.
 
@@ -33,6 +33,7 @@ It has no emptied or reverted store, which the simulation covers.
 | A rollback past an exclusion | The restore kept the key `state/object-stores` of the rolled-back history, so the outdated store counted as the only synchronized one | The restore deletes that key |
 | An emptied store | A link that was in transit gave it a head, so it stayed synchronized without its objects | A store must also have an object that is written once, when it joins |
 | Two verifications on SeaweedFS and MinIO | The second still repaired 2 objects. Each repair had replaced only the damaged blob, and the likely cause is two nodes that repaired one object at once | Objects end with a checksum of all their bytes, so a repair can take the whole intact copy |
+| One of 400 random runs with two stores | A store joined, and at once the other one left and was emptied. The remaining head lacked a flush that a checkpoint during the join had released, so only etcd and the replicas' checkpoints still named that root. The model had no invariant for this | A store can remain alone only after a checkpoint that follows its join. The model has that rule, with a mutant |
 | A silent store | The exclusion took 5.0 s, because the vote began after the node's own test | They overlap, and it takes 3.3 s |
 | The same | The release followed the exclusion by 5 to 8 s. An attempt that had lost the race for the checkpointed revision stayed in etcd, and others waited for twice their last, slow checkpoint | The loser marks its attempt as failed |
 
@@ -49,6 +50,7 @@ Release 0.4.0 ignores it, so it needs no format version.
 
 - One node copies to a joining store, so its network bounds the rate. Spreading the ranges over their owners is untried.
 - A store that is reverted to an earlier time within one membership, while a checkpoint is in transit, stays synchronized. Reads and `verify` repair it.
+- If the only other store fails between the end of a join and its first checkpoint, neither can continue alone. Flushes then wait for that store, as they would have a moment earlier.
 - A damaged tree hides the objects below it, so the join then lists all objects.
 
 ## Lines

@@ -17,6 +17,7 @@ const (
 
 	commitsAfterJoin        defect = "a flush commits although a store has begun to join since its uploads"
 	excludesLastStore       defect = "the last synchronized store can leave"
+	leavesBeforeCheckpoint  defect = "a store can leave before the other has had a checkpoint since its join"
 	omitsCopy               defect = "a store is synchronized without a copy of the older objects"
 	completesAfterLeaving   defect = "a join completes although the store has left meanwhile"
 	admitsAnyHistory        defect = "a join completes in another history than that of its copy"
@@ -29,16 +30,17 @@ const (
 	noSynchronizedStore            = "no store is synchronized"
 	storeLacksHeadObject           = "a store lacks an object of its own head"
 	headLacksFreedFlush            = "a state has permitted a free, and the head of one of its synchronized stores lacks its flushes"
+	lastHeadLacksFlush             = "the head of the only synchronized store lacks a freed flush"
 	headsHaveDiverged              = "the heads of two stores have diverged, although each lists both as synchronized"
 	freedFlushesDiverge            = "two diverged flushes are freed, so no single head has both"
 )
 
 // storeHistory has one byte for each revision: a flush that keeps ('a', 'b') or drops ('x', 'y') the older objects, a marker ('1' to '3'),
-// or a store that leaves ('L', 'M'), begins to join ('J', 'K') or becomes synchronized ('S', 'T').
+// or a store that leaves ('L', 'M'), begins to join ('J', 'K') becomes synchronized ('S', 'T'), or has its first checkpoint ('C').
 type storeHistory string
 
 type storeView struct {
-	rootMask, synchronizedMask, writableMask, joinCount uint8
+	rootMask, synchronizedMask, writableMask, awaitingMask, joinCount uint8
 	// flushes is the history up to its last flush.
 	flushes storeHistory
 }
@@ -59,6 +61,9 @@ func (h storeHistory) getView() storeView {
 		case 'S', 'T':
 			view.synchronizedMask |= 1 << (transaction - 'S')
 			view.writableMask |= 1 << (transaction - 'S')
+			view.awaitingMask = 1 << (transaction - 'S')
+		case 'C':
+			view.awaitingMask = 0
 		}
 	}
 	return view
@@ -90,6 +95,7 @@ const (
 	joinCopies
 	joinAppends
 	joinCompletes
+	joinSavesCheckpoint
 )
 
 type storeJoin struct {
@@ -137,6 +143,8 @@ func (s storesState) findViolation() string {
 			return storeLacksHeadObject
 		case freed.synchronizedMask&(1<<store) != 0 && !head.includes(freed.flushes):
 			return headLacksFreedFlush
+		case s.used.rollbackCount == 0 && view.synchronizedMask == 1<<store && !head.includes(freed.flushes):
+			return lastHeadLacksFlush
 		}
 	}
 	first, second := s.heads[0], s.heads[1]
@@ -150,7 +158,10 @@ func (s storesState) findViolation() string {
 func (m storesModel) expandEnvironment(s storesState) {
 	view := s.etcd.getView()
 	for store := range uint8(storeCount) {
-		mayLeave := view.synchronizedMask&^(1<<store) != 0 || m.defect == excludesLastStore
+		if m.defect == leavesBeforeCheckpoint {
+			view.awaitingMask = 0
+		}
+		mayLeave := view.synchronizedMask&^view.awaitingMask&^(1<<store) != 0 || m.defect == excludesLastStore
 		if mayLeave && view.writableMask&(1<<store) != 0 && s.used.leaveCount < m.bounds.leaveCount {
 			next := s
 			next.etcd, next.used.leaveCount = s.etcd.add('L'+store), s.used.leaveCount+1
@@ -294,8 +305,14 @@ func (m storesModel) expandJoin(s storesState) {
 		}
 		m.emit("a marked state is appended to the other store, and then to the joining one", next)
 	case joinCompletes:
-		next.etcd, next.join = s.etcd.add('S'+store), storeJoin{}
+		next.etcd, next.join.phase = s.etcd.add('S'+store), joinSavesCheckpoint
 		m.emit("a store becomes synchronized", next)
+	case joinSavesCheckpoint:
+		next.join = storeJoin{}
+		if view.synchronizedMask == 3 && next.appendToChain(0, s.etcd) && next.appendToChain(1, s.etcd) {
+			next.etcd = s.etcd.add('C')
+		}
+		m.emit("the first checkpoint after the join is saved and recorded", next)
 	}
 }
 
@@ -317,6 +334,7 @@ func TestSynchronizedStoresAreComplete(t *testing.T) {
 		"":                     "",
 		commitsAfterJoin:       storeLacksHeadObject,
 		excludesLastStore:      noSynchronizedStore,
+		leavesBeforeCheckpoint: lastHeadLacksFlush,
 		omitsCopy:              storeLacksHeadObject,
 		completesAfterLeaving:  storeLacksHeadObject,
 		admitsAnyHistory:       storeLacksHeadObject,
@@ -330,7 +348,7 @@ func TestSynchronizedStoresAreComplete(t *testing.T) {
 			{flushCount: 2, runCount: 1, leaveCount: 2, joinCount: 1},
 			{flushCount: 2, runCount: 2, leaveCount: 2, rollbackCount: 1},
 			{flushCount: 2, runCount: 1, leaveCount: 2, joinCount: 1, rollbackCount: 1},
-			{flushCount: 2, runCount: 2, leaveCount: 2, joinCount: 1},
+			{flushCount: 1, runCount: 2, leaveCount: 2, joinCount: 1},
 		} {
 			earlierCount := result.StateCount
 			result = searchStores(seeded, bounds)

@@ -52,7 +52,7 @@ var placementFaults = []fault{
 // kinds, because some defects show only in the absence of other faults.
 func (c *Cluster) InjectRandomFaults() {
 	c.Sleep(c.loop.DrawDuration(0, 1500*time.Millisecond))
-	if len(c.SiteStores) > 0 && c.GetState().Permits(cluster.FormatVersion5) && c.loop.DrawChance(0.7) { // Otherwise the faults hit its first join.
+	if len(c.SiteStores) > 0 && !c.Settings.IsUnfinalized && c.loop.DrawChance(0.7) { // Otherwise the faults hit its first join.
 		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
 	}
 	enabled := slices.Clone(faults)

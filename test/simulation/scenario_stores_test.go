@@ -96,6 +96,33 @@ func TestScenarioTwoStores(t *testing.T) {
 		c.WaitForStore(failing, cluster.StoreAbsent)
 		waitForFrees(c)
 	})
+	runWithTwoStores(t, "rolling restarts remove a store, and add it again", func(c *Cluster, removed, _ *SiteStore) {
+		for _, omittingHosts := range [][]*Host{listNodeHosts(c), nil} {
+			removed.omittingHosts = omittingHosts
+			for _, node := range c.Nodes {
+				node.Terminate(100 * time.Millisecond)
+				c.Sleep(time.Second)
+				waitForFrees(c)
+			}
+			c.WaitForState("the list follows the flags", func(state *cluster.State) bool {
+				_, isListed := state.Stores.FindStore(removed.Name)
+				return isListed == (omittingHosts == nil)
+			})
+		}
+	})
+	runWithTwoStores(t, "a slow join continues through flushes and the crash of its node", func(c *Cluster, failing, _ *SiteStore) {
+		c.Settings.Node.StoreCopyBytesPerSecond = 256 << 10
+		crashAllNodes(c)
+		c.InterruptStore(failing, 3*time.Second, false, c.Hosts...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		failing.Empty()
+		c.WaitForStore(failing, cluster.StoreJoining)
+		waitForFrees(c)
+		if c.getStoreState(failing) != cluster.StoreJoining {
+			c.Fail("the rate bounds the copy", "%+v", c.GetState().Stores)
+		}
+		crashAllNodes(c)
+	})
 	runWithTwoStores(t, "an emptied store is refilled", func(c *Cluster, failing, other *SiteStore) {
 		failing.isDamaged, c.Bucket = true, other.Bucket
 		failing.Empty()

@@ -27,6 +27,8 @@ type SiteStore struct {
 	Name string
 	// isDamaged exempts it from the checks. Its next exclusion or the script ends that.
 	isDamaged bool
+	// omittingHosts has the hosts whose next processes lack it in their flags.
+	omittingHosts []*Host
 }
 
 // storeFaults are injected only with Sites.HasSecondStore.
@@ -50,6 +52,9 @@ func (c *Cluster) addSiteStores() {
 // connectStores returns the stores of a process on host. With one store, that is bucket.
 func (c *Cluster) connectStores(host *Host, endpoint *network.Endpoint, bucket *remotestore.Bucket) (stores []storeset.Config) {
 	for _, store := range c.SiteStores {
+		if slices.Contains(store.omittingHosts, host) {
+			continue
+		}
 		stores = append(stores, storeset.Config{Name: store.Name, LocationDigest: store.Name, Objects: host.objectRoute.Connect(endpoint.Process, store.Bucket)})
 	}
 	if stores == nil {
@@ -97,6 +102,8 @@ func (c *Cluster) getStoreState(store *SiteStore) cluster.StoreState {
 	state := c.GetState()
 	if record, isFound := state.Stores.FindStore(store.Name); isFound {
 		return record.State
+	} else if len(state.Stores.Stores) > 0 {
+		return cluster.StoreAbsent
 	}
 	if _, head, err := readHead(store.Bucket); err == nil && head.Generation == state.Generation && head.GenerationID == state.GenerationID {
 		return cluster.StoreSynchronized
@@ -107,7 +114,8 @@ func (c *Cluster) getStoreState(store *SiteStore) cluster.StoreState {
 // WaitForStore suspends the script until store has the state expected.
 func (c *Cluster) WaitForStore(store *SiteStore, expected cluster.StoreState) {
 	c.WaitForState(fmt.Sprintf("the object store %s is %v", store.Name, expected), func(state *cluster.State) bool {
-		return len(state.Stores.Stores) > 0 && c.getStoreState(store) == expected
+		record, isListed := state.Stores.FindStore(store.Name)
+		return isListed && record.State == expected && !record.AwaitsCheckpoint
 	})
 }
 

@@ -2,14 +2,26 @@ package clusterstatus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/series"
 )
 
+// getStoreList shows a store as joining until the cluster could continue with it alone.
+func (o *observation) getStoreList() cluster.StoreList {
+	list := cluster.StoreList{Stores: slices.Clone(o.state.Stores.Stores)}
+	for index, store := range list.Stores {
+		if store.AwaitsCheckpoint {
+			list.Stores[index].State, list.Stores[index].CopiedRangeCount = cluster.StoreJoining, uint32(len(o.state.Ranges))
+		}
+	}
+	return list
+}
+
 func (o *observation) listObjectStores() (stores []series.ObjectStoreStatus) {
-	for _, store := range o.state.Stores.Stores {
+	for _, store := range o.getStoreList().Stores {
 		stores = append(stores, series.ObjectStoreStatus{Site: store.Name, State: store.State.String(),
 			CopiedRangeCount: int(store.CopiedRangeCount), CopiedBytes: store.CopiedBytes, Reason: store.Reason})
 	}
@@ -18,7 +30,7 @@ func (o *observation) listObjectStores() (stores []series.ObjectStoreStatus) {
 
 func (o *observation) diagnoseObjectStores(problems *problemList) {
 	var names []string
-	for _, store := range o.state.Stores.Select(cluster.StoreSynchronized) {
+	for _, store := range o.getStoreList().Select(cluster.StoreSynchronized) {
 		names = append(names, store.Name)
 	}
 	complete := strings.Join(names, " and ")
@@ -28,7 +40,7 @@ func (o *observation) diagnoseObjectStores(problems *problemList) {
 				"with the --object-store of another site, which gives up the flushes since that one left.",
 			"no node can read the object store of %s, which is the only synchronized one", complete)
 	}
-	for _, store := range o.state.Stores.Stores {
+	for _, store := range o.getStoreList().Stores {
 		switch store.State {
 		case cluster.StoreAbsent:
 			problems.add(warning, "object_store_absent",

@@ -73,7 +73,7 @@ func (o *observation) listStoreSets() []serverSet {
 		return nil
 	}
 	stores := serverSet{description: "object stores with all data", size: len(o.state.Stores.Stores), neededCount: 1, safeCount: 1, isSiteWide: true}
-	for _, store := range o.state.Stores.Select(cluster.StoreSynchronized) {
+	for _, store := range o.getStoreList().Select(cluster.StoreSynchronized) {
 		stores.healthy = append(stores.healthy, cluster.Location(store.Name+"/-/-"))
 	}
 	return []serverSet{stores}

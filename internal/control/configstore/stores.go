@@ -15,7 +15,7 @@ func encodeStores(list *cluster.StoreList) string {
 	record := &pb.StoreListRecord{JoinCount: list.JoinCount}
 	for _, store := range list.Stores {
 		record.Stores = append(record.Stores, &pb.StoreRecord{Name: store.Name, State: pb.StoreState(store.State), JoinNumber: store.JoinNumber,
-			CopiedRangeCount: store.CopiedRangeCount, CopiedBytes: store.CopiedBytes, Reason: store.Reason})
+			CopiedRangeCount: store.CopiedRangeCount, CopiedBytes: store.CopiedBytes, Reason: store.Reason, AwaitsCheckpoint: store.AwaitsCheckpoint})
 	}
 	return marshalMessage(record) + list.Unknown
 }
@@ -31,7 +31,7 @@ func applyStores(state *cluster.State, entry *mvccpb.KeyValue) error {
 			return fmt.Errorf("object store %q has the unknown state %d", store.Name, store.State)
 		}
 		list.Stores = append(list.Stores, cluster.Store{Name: store.Name, State: cluster.StoreState(store.State), JoinNumber: store.JoinNumber,
-			CopiedRangeCount: store.CopiedRangeCount, CopiedBytes: store.CopiedBytes, Reason: store.Reason})
+			CopiedRangeCount: store.CopiedRangeCount, CopiedBytes: store.CopiedBytes, Reason: store.Reason, AwaitsCheckpoint: store.AwaitsCheckpoint})
 	}
 	state.Stores = list
 	return nil

@@ -86,7 +86,8 @@ func TestNodeWithAnEmptyObjectStoreDoesNotJoinAUsedCluster(t *testing.T) {
 	c.requireNoError(c.Kill(process.Name))
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	args := append(slices.Clone(process.Args[1:]), "--object-store="+localcluster.FileURL(t.TempDir()))
+	args := slices.Clone(process.Args[1:])
+	args[slices.Index(args, "--object-store")+1] = localcluster.FileURL(t.TempDir())
 	output, err := exec.CommandContext(ctx, process.Args[0], args...).CombinedOutput()
 	if expected := "has no checkpoint"; err == nil || ctx.Err() != nil || !strings.Contains(string(output), expected) {
 		t.Fatalf("node printed %q and returned %v, expected an exit with %q", output, err, expected)

@@ -86,6 +86,8 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 			if err = s.completeJoin(ctx, journal, store); errors.As(err, new(refusal)) {
 				_, err = s.ConfigStore.Update(ctx, cluster.ExcludeStore(store, err.Error()))
 			}
+		case store.AwaitsCheckpoint:
+			err = s.saveFirstCheckpoint(ctx, member)
 		case store.State == cluster.StoreAbsent && s.Scheduler.Since(joinTime).Abs() >= joinDelay:
 			if err = s.beginJoin(ctx, store, member); err == nil {
 				if s.Scheduler.Since(joinTime).Abs() >= stableDuration {
@@ -290,6 +292,25 @@ func (s *Service) admitStore(ctx context.Context, state *cluster.State, joining 
 	if _, err := s.ConfigStore.Update(ctx, cluster.CompleteJoin(joining)); err != nil {
 		return err
 	}
+	return s.saveFirstCheckpoint(ctx, member)
+}
+
+// saveFirstCheckpoint gives a store that has just joined the flushes that the other stores' checkpoints have released meanwhile.
+func (s *Service) saveFirstCheckpoint(ctx context.Context, member *storeset.Member) error {
+	state, err := s.ConfigStore.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	store, _ := state.Stores.FindStore(member.Name)
+	if !store.AwaitsCheckpoint {
+		return nil
+	}
+	if err := s.Stores.SaveCheckpoint(ctx, state); err != nil {
+		return err
+	}
+	if _, err := s.ConfigStore.Update(ctx, cluster.RecordStoreCheckpoint(store)); err != nil {
+		return err
+	}
 	slog.Info("an object store is synchronized", "store", member.Name)
-	return member.DeleteEarlierMemberships(ctx, state, joining.JoinNumber)
+	return member.DeleteEarlierMemberships(ctx, state, store.JoinNumber)
 }

@@ -89,7 +89,9 @@ func (c *Cluster) waitForObjectStores(ctx context.Context) error {
 	defer cancel()
 	if store.Load(waitContext) == nil {
 		_, _ = store.WaitUntil(waitContext, func(state *cluster.State) bool {
-			return len(state.Stores.Select(cluster.StoreSynchronized)) == storeCount
+			isBehind := func(store cluster.Store) bool { return !store.IsSelfSufficient() }
+			return len(state.Stores.Stores) == storeCount && !slices.ContainsFunc(state.Stores.Stores, isBehind)
+
 		})
 	}
 	return ctx.Err()

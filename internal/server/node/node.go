@@ -194,6 +194,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	if err := n.checkObjectStore(ctx); err != nil {
 		return nil, err
 	}
+	n.scheduler.Go(func() { n.storeSync.RunExclusions(ctx) }) // The next call can wait for one.
 	n.addresses.loadAddresses(ctx)
 	return n, nil
 }
@@ -206,7 +207,6 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.diagnostics.StartProbes(ctx, n.configStore.WaitForQuorum, n.probeObjectStore, n.probeStoreWrite)
-	n.scheduler.Go(func() { n.storeSync.RunExclusions(ctx) })
 	n.maintenance.Start(ctx)
 	for ctx.Err() == nil {
 		if err := n.runIncarnation(ctx); err != nil {
