@@ -343,7 +343,7 @@ func TestLiveFramesPrecedeTheBacklog(t *testing.T) {
 		p.sendFrames(0, backlogCount, 0)
 		require.NoError(t, h.stop())
 
-		h = p.start(disk, destination, func(options *Options) { options.Store = narrowLink{destination} })
+		p.start(disk, destination, func(options *Options) { options.Store = narrowLink{destination} })
 		p.sendFrames(backlogCount, backlogCount+liveCount, 0)
 		time.Sleep(time.Second)
 		actual := destination.getPoints(testStream)

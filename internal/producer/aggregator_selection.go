@@ -101,7 +101,7 @@ func (q *Queue) applyAggregators(now time.Time) {
 		switch {
 		case slices.Contains(open, a):
 			continue
-		case !slices.Contains(state.selected, a) && !(canServe && awaitsPrimary):
+		case !slices.Contains(state.selected, a) && (!canServe || !awaitsPrimary):
 			a.isClosed = true
 			q.expirePings(now, a)
 			q.addAction(Action{Kind: CloseAggregator, Aggregator: a})
