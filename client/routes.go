@@ -101,6 +101,8 @@ type routeWatcher struct {
 	sources [routeSourceCount]route.Node // The node that each follower has chosen last.
 	// endWatches has the function that ends the watch of each follower, or nil.
 	endWatches [routeSourceCount]context.CancelFunc
+	// siteNodes is the last pb.RouteUpdate.SiteNodes.
+	siteNodes []*pb.OwnerRoutes
 	// receivedAt is the time of the last update or heartbeat of any source.
 	receivedAt time.Time
 	replacedAt time.Time
@@ -159,15 +161,20 @@ func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 // chooseSource returns a random node that no follower has chosen last. Without one, the follower keeps its
 // node. With prefersSeparation, the node shares the fewest failure domains with those of the other followers.
 func (w *routeWatcher) chooseSource(follower int, prefersSeparation bool) string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	nodes := w.getTable().routes.ListNodes()
+	for _, node := range w.siteNodes {
+		if !containsAddress(nodes, node.Address) {
+			nodes = append(nodes, route.Node{Address: node.Address, Host: node.Location})
+		}
+	}
 	for _, seed := range w.seeds {
 		if !containsAddress(nodes, seed) {
 			nodes = append(nodes, route.Node{Address: seed})
 		}
 	}
 	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if prefersSeparation {
 		others := slices.Concat(w.sources[:follower], w.sources[follower+1:])
 		countShared := func(candidate route.Node) (count int) {
@@ -244,6 +251,9 @@ func (w *routeWatcher) apply(update *pb.RouteUpdate) error {
 		return err
 	}
 	w.receivedAt = time.Now()
+	if len(update.SiteNodes) > 0 {
+		w.siteNodes = update.SiteNodes
+	}
 	if w.current.Store(merged); table != nil && merged != table {
 		close(table.superseded)
 	}

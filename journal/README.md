@@ -58,6 +58,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [One key for a transfer or a flush, and one transaction for a takeover](decisions/shared-range-keys.md)
 - [Restoring the config store](decisions/config-store-restore.md)
 - [Only a checkpoint permits a deletion](decisions/checkpoint-chain.md)
+- [Continuing in one of two sites](decisions/promotion.md)
+- [One comparison of histories](decisions/one-comparison-of-histories.md)
 - [An object store in each site](decisions/a-store-in-each-site.md)
 
 ### Storage

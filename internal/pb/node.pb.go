@@ -133,7 +133,10 @@ type RouteUpdate struct {
 	Owners     []*OwnerRoutes `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`
 	// From format version 5, in the first update and after a change: the names that keep the IDs
 	// of release 0.4.0. docs/internals/names.md has the encoding.
-	FormerNames   []byte `protobuf:"bytes,4,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
+	FormerNames []byte `protobuf:"bytes,4,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
+	// With several sites, in the first update and after a change: a few nodes of each site, without their ranges.
+	// A client watches them too, so it finds the successors even if all owners are lost with their site.
+	SiteNodes     []*OwnerRoutes `protobuf:"bytes,5,rep,name=site_nodes,json=siteNodes,proto3" json:"site_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +195,13 @@ func (x *RouteUpdate) GetOwners() []*OwnerRoutes {
 func (x *RouteUpdate) GetFormerNames() []byte {
 	if x != nil {
 		return x.FormerNames
+	}
+	return nil
+}
+
+func (x *RouteUpdate) GetSiteNodes() []*OwnerRoutes {
+	if x != nil {
+		return x.SiteNodes
 	}
 	return nil
 }
@@ -1194,14 +1204,16 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"k\n" +
 	"\x12WatchRoutesRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\"\xa2\x01\n" +
+	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\"\xdb\x01\n" +
 	"\vRouteUpdate\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\rR\n" +
 	"rangeCount\x120\n" +
 	"\x06owners\x18\x03 \x03(\v2\x18.phasordb.v1.OwnerRoutesR\x06owners\x12!\n" +
-	"\fformer_names\x18\x04 \x01(\fR\vformerNames\"\x87\x01\n" +
+	"\fformer_names\x18\x04 \x01(\fR\vformerNames\x127\n" +
+	"\n" +
+	"site_nodes\x18\x05 \x03(\v2\x18.phasordb.v1.OwnerRoutesR\tsiteNodes\"\x87\x01\n" +
 	"\vOwnerRoutes\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -1333,28 +1345,29 @@ var file_phasordb_v1_node_proto_goTypes = []any{
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
 	3,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	0,  // 1: phasordb.v1.GetNodeStatusRequest.role:type_name -> phasordb.v1.PlacementRole
-	16, // 2: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
-	8,  // 3: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
-	0,  // 4: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
-	15, // 5: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	1,  // 6: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	6,  // 7: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	9,  // 8: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	11, // 9: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	13, // 10: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	4,  // 11: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
-	2,  // 12: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	7,  // 13: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	10, // 14: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	12, // 15: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	14, // 16: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	5,  // 17: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 1: phasordb.v1.RouteUpdate.site_nodes:type_name -> phasordb.v1.OwnerRoutes
+	0,  // 2: phasordb.v1.GetNodeStatusRequest.role:type_name -> phasordb.v1.PlacementRole
+	16, // 3: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
+	8,  // 4: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
+	0,  // 5: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
+	15, // 6: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	1,  // 7: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	6,  // 8: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	9,  // 9: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	11, // 10: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	13, // 11: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	4,  // 12: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
+	2,  // 13: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	7,  // 14: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	10, // 15: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	12, // 16: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	14, // 17: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	5,  // 18: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }

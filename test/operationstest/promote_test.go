@@ -81,8 +81,17 @@ func (c *testCluster) waitForTolerances(name string, voterCount int, expected ..
 
 func TestPromoteInTwoSites(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Sites: localcluster.Sites{Count: 2}, RangeCount: 64, ExtraArgs: frequentFlushes})
-	writes := startLoad(t, c.URL())
 	first, second := c.listSiteNames(0), c.listSiteNames(1)
+	// The client's URL and all owners are in the site that is lost.
+	standbys := c.listSiteNames(1, localcluster.RoleNode)
+	setDraining := func(flags ...string) {
+		for _, name := range standbys {
+			_, err := c.runCommand(append([]string{"drain", "--node", name}, flags...)...)
+			require.NoError(t, err)
+		}
+	}
+	setDraining()
+	writes := startLoad(t, "http://"+c.GetProcess(c.listSiteNames(0, localcluster.RoleNode)[0]).Address())
 	waitForBothSites := func(name string) {
 		c.waitForTolerances(name, 6, series.OutcomeContinues, series.OutcomeNeedsOperator, series.OutcomeLosesData)
 	}
@@ -94,7 +103,17 @@ func TestPromoteInTwoSites(t *testing.T) {
 	for _, role := range []localcluster.Role{localcluster.RoleCoordinator, localcluster.RoleJournal, localcluster.RoleNode} {
 		arguments = c.waitForPromoteCommand(c.listSiteNames(1, role)[0], false)
 	}
-	c.promote(writes, arguments)
+	promoted := task.StartCalls(task.System, 1, func(int) error {
+		_, err := c.RunCommand(t.Context(), arguments...)
+		return err
+	})
+	for _, name := range standbys {
+		waitUntil(t, name+" has rejoined", func() bool { return c.CountLogEntries(name, "opened a journal") > 1 })
+	}
+	setDraining("--cancel")
+	_, err := promoted.Next()
+	require.NoError(t, err)
+	writes.waitForFrames(10)
 	c.waitForTolerances(second[0], 3, series.OutcomeContinues, series.OutcomeLosesData, series.OutcomeLosesData)
 	c.Apply(c.Resume, first...)
 	waitForBothSites(second[0])
@@ -107,7 +126,7 @@ func TestPromoteInTwoSites(t *testing.T) {
 	c.Apply(c.Kill, second...)
 	c.Apply(c.Restart, coordinators[:2]...)
 	arguments = c.waitForPromoteCommand(coordinators[2], true)
-	_, err := c.runCommand("promote")
+	_, err = c.runCommand("promote")
 	require.ErrorContains(t, err, "cannot prove that its disk is current")
 	c.promote(writes, arguments)
 	stored, err := c.DialEtcd().Get(t.Context(), "/test/last")

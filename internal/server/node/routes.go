@@ -39,11 +39,15 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 	limiter := rate.NewLimiter(rate.Every(maxRouteInterval), routeUpdateBurst-1)
 	isHeartbeatDue := true
 	var sentFormerNames formernames.Record
+	sites := siteNodeSelector{salt: cluster.JournalID(n.scheduler.Now().UnixNano()) * saltMultiplier}
 	for ctx.Err() == nil {
 		state, superseded := n.configStore.Watch()
 		update := diffRoutes(sent, state)
 		if record := state.GetFormerNames(); record != sentFormerNames {
 			update.FormerNames, sentFormerNames = []byte(record), record
+		}
+		if isHeartbeatDue {
+			update.SiteNodes = sites.selectChanged(state)
 		}
 		if isHeartbeatDue || len(update.Owners) > 0 || len(update.FormerNames) > 0 {
 			if err := send(update); err != nil {
