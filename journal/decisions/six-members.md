@@ -63,6 +63,12 @@ Two of the rules came from counterexamples, which the models now keep as mutants
 
 With real members in one process and two of six stopped, a key was committed 0.17 to 0.22 s after the start of a third, with an intact, old or empty disk (one run of five restarts).
 
+With real processes and 18 clients that wrote keys, 77 further restarts with two members killed or paused lost none of 57,000 acknowledged keys. Most members were healthy after 0.3 to 0.5 s,
+or after 0.8 s if the two were paused, because a probe waits 0.5 s. Three of the first 30 needed 2.4 to 3.4 s, which matched a fixed retry delay of 2 s; it is now a backoff from 0.1 s.
+In one round on a busy host, a recovery took 9 s and the return of the two others 22 s. Its cause was not found.
+
+In `fleet-sites` at a twentieth of its size, with a site lost, a replica that was down for 0.2 s stalled writes for 1.0 s, and a coordinator for no measurable time (one run, on four cores).
+
 **A slow first start.** Six new coordinators took 19 s to become voters. A joining etcd asks every member for its version, and two that joined at once held each other's
 requests until the timeout. A starting member now refuses them at once, and `dev --sites 3` is ready after 3 s.
 

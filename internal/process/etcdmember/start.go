@@ -21,14 +21,14 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 
+	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-const (
-	waitLogInterval = 5 * time.Second
-	// recoveryRetryDelay exceeds an election, which each attempt can cause.
-	recoveryRetryDelay = 2 * time.Second
-)
+const waitLogInterval = 5 * time.Second
+
+// recoveryBackoff grows beyond the time of an election, which each attempt can cause.
+var recoveryBackoff = retry.Backoff{Initial: 100 * time.Millisecond, Max: 2 * time.Second}
 
 // startEtcd retries a join, which fails if another member joins at the same time.
 func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
@@ -98,6 +98,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		return nil, err
 	}
 	var recoveryError error
+	failureCount := 0
 	for ok, nextRecovery := true, time.Now(); ok; ok = task.System.Sleep(ctx, retryDelay) {
 		peers := s.supervisor.discountOtherLineages(s.Name, s.probePeers(ctx, disk))
 		next, reason := chooseAction(s.Name, peers)
@@ -109,7 +110,8 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 				}
 				return &settings, s.supervisor.recordJoin(peers[s.Name])
 			}
-			nextRecovery = time.Now().Add(recoveryRetryDelay)
+			failureCount++
+			nextRecovery = time.Now().Add(recoveryBackoff.ComputeLimit(failureCount))
 			continue // The answers are outdated by now.
 		}
 		if consumeAttestation(s.DataDirectory) && next == actionWait && disk.Index > 0 {
