@@ -54,6 +54,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [A lost disk beside a reverted one cannot be detected](decisions/reverted-majority.md)
 - [The cost of the control plane: every server mirrors every range](decisions/control-plane-cost.md)
 - [A coordinator that returns with an empty, old or corrupt disk](decisions/coordinator-rejoin.md)
+- [Six members in three sites](decisions/six-members.md)
 - [A slow or failed etcd leader](decisions/slow-config-store.md)
 - [One key for a transfer or a flush, and one transaction for a takeover](decisions/shared-range-keys.md)
 - [Restoring the config store](decisions/config-store-restore.md)
