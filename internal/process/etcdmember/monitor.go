@@ -45,6 +45,10 @@ type leaderMonitor struct {
 
 	// exitedLeader and lateLeader are member IDs, or zero.
 	exitedLeader, lateLeader atomic.Uint64
+
+	mutex sync.Mutex
+	// readTimes outlives a term, so a slow leader is compared with its predecessor.
+	readTimes cluster.RoundTripMeter
 }
 
 func (m *leaderMonitor) getSuspect() uint64 {

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -23,15 +24,28 @@ func (m *leaderMonitor) startRead(ctx context.Context) context.Context {
 	readContext, endRead := context.WithCancel(ctx)
 	go func() {
 		defer endRead()
-		_, _ = m.server.Range(readContext, &etcdserverpb.RangeRequest{Key: []byte(addressKeyPrefix)}) // Only its duration matters.
+		startTime := time.Now()
+		if _, err := m.server.Range(readContext, &etcdserverpb.RangeRequest{Key: []byte(addressKeyPrefix)}); err == nil {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.readTimes.Record(time.Now(), time.Since(startTime))
+		}
 	}()
 	return readContext
 }
 
-// isReadLate returns true once a read has taken timeout, and longer than this member's own disk explains.
+// getNormalReadTime returns what the distances between sites add to every read.
+func (m *leaderMonitor) getNormalReadTime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return min(m.readTimes.GetNormal(), cluster.Timing{RoundTrip: cluster.MaxSiteRoundTrip}.GetConfigStoreTime())
+}
+
+// isReadLate returns true once a read has taken timeout more than normal, and longer than this member's own disk explains.
 // If all disks are slow, an election only adds syncs.
 func (m *leaderMonitor) isReadLate(readContext context.Context, timeout time.Duration) bool {
 	startTime := time.Now()
+	timeout += m.getNormalReadTime()
 	if !task.System.Sleep(readContext, timeout/2) {
 		return false
 	}

@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// standbyFixture has the journals 1 and 2 in site a, 3 and 4 in b, and 5 and 6 in c.
+type standbyFixture struct {
+	selector   StandbySelector
+	state      *cluster.State
+	planner    Planner
+	now        time.Time
+	roundTrips map[cluster.Location]time.Duration
+}
+
+func newStandbyFixture() *standbyFixture {
+	f := &standbyFixture{state: makeState(6, 4), now: time.Unix(1000, 0)}
+	for id, journal := range f.state.Journals {
+		journal.Location = cluster.Location(fmt.Sprintf("%c/rack/%s", 'a'+rune(id-1)/2, journal.Node))
+	}
+	f.roundTrips = map[cluster.Location]time.Duration{"a": 6 * time.Millisecond, "b": 6 * time.Millisecond, "c": 36 * time.Millisecond}
+	return f
+}
+
+func (f *standbyFixture) listStandbys() []cluster.JournalID {
+	f.planner.Standbys = f.selector.SelectStandbys(f.now, f.state, f.planner, f.roundTrips)
+	return slices.Sorted(maps.Keys(f.planner.Standbys))
+}
+
+func TestStandbys(t *testing.T) {
+	farNodes := []cluster.JournalID{5, 6}
+	for name, test := range map[string]struct {
+		change   func(*standbyFixture)
+		expected []cluster.JournalID
+	}{
+		"one node fails": {func(f *standbyFixture) { f.state.Journals[1].State = cluster.Sealed }, farNodes},
+		"jitter":         {func(f *standbyFixture) { f.roundTrips["c"] = 12 * time.Millisecond }, farNodes},
+		"equal sites":    {func(f *standbyFixture) { f.roundTrips["c"] = 8 * time.Millisecond }, nil},
+		"site excluded":  {func(f *standbyFixture) { f.planner.Excluded = map[cluster.JournalID]bool{1: true, 2: true} }, nil},
+		"half excluded":  {func(f *standbyFixture) { f.planner.Excluded = map[cluster.JournalID]bool{1: true, 3: true} }, nil},
+		"overload":       {func(f *standbyFixture) { f.planner.PointsPerSecond = []float32{4 * NodeCapacity} }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStandbyFixture()
+			require.Equal(t, farNodes, f.listStandbys())
+			test.change(f)
+			require.Equal(t, test.expected, f.listStandbys())
+		})
+	}
+	t.Run("return after a wait", func(t *testing.T) {
+		f := newStandbyFixture()
+		f.listStandbys()
+		f.planner.Excluded = map[cluster.JournalID]bool{1: true, 2: true}
+		f.listStandbys()
+		f.planner.Excluded = nil
+		require.Empty(t, f.listStandbys())
+		f.now = f.now.Add(standbyReentryTime)
+		require.Equal(t, farNodes, f.listStandbys())
+		require.Equal(t, 8, rebalanceOnce(t, f.planner, f.state))
+		require.False(t, f.state.OwnsRanges(5) || f.state.OwnsRanges(6))
+	})
+}
