@@ -214,7 +214,7 @@ func describeCluster(status *series.ClusterStatus) string {
 }
 
 func describeNodeState(node series.NodeStatus) string {
-	isRestricted := node.Restriction == series.RestrictionExcluded || node.Restriction == series.RestrictionProbation
+	isRestricted := node.Restriction != "" && node.Restriction != series.RestrictionNone
 	if isRestricted && node.Reachable && !node.Draining {
 		return string(node.Restriction)
 	}

@@ -1564,7 +1564,7 @@ components:
         name: {type: string}
         address: {type: string}
         location: {type: string}
-        restriction: {type: string, enum: [none, excluded, probation]}
+        restriction: {type: string, enum: [none, excluded, probation, standby]}
         journal: {type: string}
         group: {type: string}
         draining: {type: boolean}

@@ -149,6 +149,7 @@ const formatLocation = (server) => server.location || "–";
 /** @param {NodeStatus | DownNode} node */
 function createNodeBadge(node) {
   if ("problem" in node) return node.reachable ? createBadge("joining", "warning") : createBadge("down", "critical");
+  if (node.restriction === "standby" && node.reachable && !node.draining && node.range_count === 0) return createBadge("standby", "ok");
   return createStateBadge(node, {
     excluded: node.restriction === "excluded", probation: node.restriction === "probation",
     [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0, "no ranges": node.range_count === 0,
