@@ -42,6 +42,8 @@ The first keyed runs had 38,245 streams, because the loader had not waited for i
 
 - The first owners were slower than the gateway. Each call listed all ranges, to learn which of its streams could have a status stream. They now ask for the usual name first, and list only their own ranges.
 - A regular expression for names such as `df/dt` ran several times for each stream. With five lookups for each device, it took 0.25 of the gateway's 1.9 s.
+- Every search first ran 256 streams at a time instead of 16. With the race detector, a test that moves the range every third call then timed out, because each move cancels all calls in progress.
+  Streams with equal thresholds now share a request, and only `relative_to=median` keeps that concurrency.
 - Checking distances in blocks, and remembering the next row, took `rate=10` for a day from 1.26 to 0.6 s (`BenchmarkResampleADay`). The two were not measured apart. Time slices in parallel were not built.
 
 ## What remains

@@ -18,7 +18,7 @@ const (
 	minNominalWindowCount = 16
 )
 
-// summarySearchFactor raises the concurrency of searches that read points only near flagged samples, and otherwise wait for their owners.
+// summarySearchFactor raises the concurrency where each stream has its own threshold, and so needs its own request to its owner.
 const summarySearchFactor = 16
 
 var errNoLevel = errors.New("it has no positive value from which relative_to=median can estimate its level")
@@ -88,7 +88,7 @@ func (s *Search) ScanResults(ctx context.Context) iter.Seq2[series.Part[SearchRe
 			return
 		}
 		scheduler, scanCount := s.Reader.Source.GetScheduler(), selectScanCount(ctx)
-		if s.Reader.Resampling == nil && !slices.ContainsFunc(s.Quantities, (*Quantity).needsPoints) {
+		if s.EstimatesNominals && s.Reader.Resampling == nil && !slices.ContainsFunc(s.Quantities, (*Quantity).needsPoints) {
 			s.Reader.Source = LimitJoins(s.Reader.Source, scheduler.NewSemaphore(scanCount))
 			scanCount *= summarySearchFactor
 		}
