@@ -25,6 +25,9 @@ and the loss of either stalls every collector.
 
 A producer with one key has one link, so it never uses an aggregator, which needs three. Pacing stays: it delays only calls that are more frequent than the interval, and 50 ms never is.
 
+With 40 keyed collectors on 8 nodes, the kill of one node stalled writes for 125, 178 and 183 ms. The p99 of the collectors without a stream on it rose from 16, 29 and 94 ms to 57, 145 and 150 ms.
+**That misses the goal of 1.5 times.** The takeover shared their 4 CPUs, which may be the whole cause, but that was not shown.
+
 ## Roofline of `grid`
 
 The counts follow from the workload, with one journal group. The prices are those of a quiet host in [single-frames.md](single-frames.md) and [cost-of-a-point.md](cost-of-a-point.md).
