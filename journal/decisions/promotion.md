@@ -28,13 +28,14 @@ The model of the exclusions runs the servers' own seal rule for 3 to 6 voters, i
 
 ## Measurements
 
-From the start of the command until ten more frames were acknowledged, on four cores of a busy host, with 256 streams at up to 200 frames a second. Every run was read back.
+From the start of the command until ten more frames were acknowledged, on four cores of a busy host, with 256 streams at up to 200 frames a second. The later runs of each row were read back; earlier ones stopped at the failures listed below.
 
 | Loss | Time |
 | --- | --- |
-| One of two sites, killed | 6.3 to 9.3 s in 4 runs |
+| One of two sites, killed | 6.1 to 9.3 s in 5 runs |
 | One of two sites, paused, and resumed later | 8.4 to 11.6 s in 3 runs |
 | One of three sites, one more replica and one more coordinator | 7.7 s |
+| One of two sites with its object store, killed, with TLS | 12.5 s until the command ended; not read back |
 | Power loss; four of five members return | 6.7 s |
 
 Five of those seconds are waits for servers that do not answer.

@@ -162,7 +162,9 @@ func TestPromoteAfterAPowerLoss(t *testing.T) {
 	writes := startLoad(t, c.URL())
 	c.Apply(c.Pause, c.ListNames()...) // No server may outlive another, and see it exit.
 	c.Apply(c.Kill, c.ListNames()...)
-	isLost := func(name string) bool { return name == localcluster.CoordinatorName(4) || name == localcluster.JournalName(0, 4) }
+	isLost := func(name string) bool {
+		return name == localcluster.CoordinatorName(4) || name == localcluster.JournalName(0, 4)
+	}
 	c.Apply(c.Restart, slices.DeleteFunc(c.ListNames(), isLost)...)
 	c.promote(writes, c.waitForPromoteCommand(localcluster.NodeName(0), true))
 	writes.verify()

@@ -88,9 +88,9 @@ func (o *observation) describePromotion(stoppedVoters []series.VoterStatus) stri
 	for _, answer := range answers {
 		endpoints = append(endpoints, answer.Endpoint())
 	}
-	condition, flags := "are lost, and nobody promotes them", ""
+	condition, flags := "are lost, and are not promoted themselves", ""
 	if needsAttestation || err != nil || len(plan.Restarted) > 0 {
-		condition, flags = "are lost, nobody promotes them, and the servers that have restarted have their original disks", " --attest"
+		condition, flags = "are lost, are not promoted themselves, and the servers that have restarted have their original disks", " --attest"
 	}
 	return fmt.Sprintf(" If those that do not answer %s, run `phasordb promote%s --etcd %s`.", condition, flags, quoteArgument(strings.Join(endpoints, ",")))
 }

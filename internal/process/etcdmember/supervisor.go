@@ -71,7 +71,7 @@ func StartSupervised(ctx context.Context, config Config, identity Identity, poli
 		return sync.OnceFunc(func() {
 			close(stopRequested)
 			cancel()
-			<-finished
+			_ = <-finished // fail has received any error.
 		}), nil
 	}
 }
