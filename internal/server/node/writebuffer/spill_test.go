@@ -1,0 +1,77 @@
+package writebuffer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/series"
+)
+
+// writeAndSpill writes the point of record sequence, and spills after it.
+func (f *fixture) writeAndSpill(sequence uint64) {
+	f.writePoint(int64(sequence))
+	f.set.EnqueueSpill(f.state, sequence, true).Wait()
+}
+
+func (f *fixture) listSlices() []cluster.Slice {
+	return f.set.AddSpilledSlice(f.state.Ranges[0]).Pending
+}
+
+func TestSpill(t *testing.T) {
+	t.Run("keeps one generation and extends one slice", func(t *testing.T) {
+		f := newFixture()
+		f.writeAndSpill(1)
+		require.Empty(t, f.listSlices())
+		sizeBytes := f.set.SizeBytes()
+		for sequence := uint64(2); sequence < 5; sequence++ {
+			f.writeAndSpill(sequence)
+			require.Equal(t, []cluster.Slice{{Journal: 1, Epoch: 1, End: sequence - 1}}, f.listSlices())
+			require.Equal(t, 1, f.countVisibleDeltas())
+			require.Equal(t, sizeBytes, f.set.SizeBytes())
+		}
+		require.Empty(t, f.state.Ranges[0].Pending)
+	})
+	t.Run("delays flushes and undos until the replay", func(t *testing.T) {
+		f := newFixture()
+		f.writeAndSpill(1)
+		f.writeAndSpill(2)
+		frozen := f.set.EnqueueFreeze(f.state, 3).Wait()
+		require.Equal(t, []uint32{0}, frozen.Spilled)
+		require.Empty(t, frozen.ListUpdates(f.state))
+		_, err := f.set.BeginUndo(f.state.Ranges[0], nil)
+		require.True(t, series.HasCode(err, series.CodeUnavailable), "%v", err)
+
+		f.state.Ranges[0] = f.state.Ranges[0].Advance(nil, 1)
+		require.Zero(t, f.set.CountSpilledRanges(f.state))
+		frozen = f.set.EnqueueFreeze(f.state, 4).Wait()
+		require.Len(t, frozen.ListUpdates(f.state)[0].Deltas[streamID], 1)
+		frozen.Drop()
+		require.Zero(t, f.set.SizeBytes())
+	})
+	t.Run("skips a flushable range during the catch-up", func(t *testing.T) {
+		f := newFixture()
+		f.writeAndSpill(1)
+		f.set.EnqueueSpill(f.state, 2, false).Wait()
+		require.Empty(t, f.listSlices())
+	})
+	for name, endFlush := range map[string]func(*writebuffer.Frozen){
+		"counts the memory of a flush until it succeeds": (*writebuffer.Frozen).Drop,
+		"counts the memory of a flush until it fails":    (*writebuffer.Frozen).RemoveSpilled,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.writePoint(1)
+			frozen := f.set.EnqueueFreeze(f.state, 1).Wait()
+			generationBytes := f.set.SizeBytes()
+			f.writeAndSpill(2)
+			require.Equal(t, 2*generationBytes, f.set.SizeBytes())
+			require.Len(t, frozen.ListUpdates(f.state)[0].Deltas[streamID], 1)
+			endFlush(frozen)
+			require.Equal(t, generationBytes, f.set.SizeBytes())
+			require.Equal(t, 1, f.countVisibleDeltas(), "the newer generation stays")
+		})
+	}
+}
