@@ -28,7 +28,7 @@ const (
 	// maxMarkedLayoutBytes bounds the layouts that a markTracker retains.
 	maxMarkedLayoutBytes = 32 << 20
 	// A flush drops the mark of a Writer that has not written to the range for markLifetime. Only a resend that is as old then fails.
-	markLifetime = time.Hour
+	markLifetime = 24 * time.Hour
 	// stateUpdateDelay is the wait for the state that a replica has already seen.
 	stateUpdateDelay = 5 * time.Millisecond
 )
