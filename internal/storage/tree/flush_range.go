@@ -229,6 +229,7 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *tr
 		relocation: treewalk.StreamRelocation{Relocation: update.Relocation, Extents: update.Relocation.GetStreams(update.Range)[id]}, version: update.version,
 		indexedNodeLimit: update.indexedNodeLimit}
 	tree.cursor = treeread.NewCursor(loader, changes, series.AllTime, tree.keepsLeaf)
+	defer tree.cursor.Close()
 	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation, addsIndex: update.AddsIndex,
 		getBatchLimit: func() int { return maxPrefetchedEntries / len(f.streamTokens) }}
 	tree.cursor.LoadLeaf = tree.stored.loadEntry

@@ -20,6 +20,7 @@ func (r *Reader) RawBlocks(ctx context.Context, interval series.Interval,
 		return err
 	}
 	c := r.NewScanCursor(ctx, interval)
+	defer c.Close()
 	c.AcceptsBlocks = true
 	return c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {

@@ -65,6 +65,7 @@ func (r *Reader) Completeness(ctx context.Context, interval series.Interval, rat
 		return err
 	}
 	c := r.newCursor(ctx, interval, newGapTest(rate))
+	defer c.Close()
 	c.usesSections = true
 	err = c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {

@@ -158,6 +158,16 @@ func (c *Cursor) releaseBuffer(s *source) {
 	}
 }
 
+var decodingBuffers = sync.Pool{New: func() any { return new(multirun.Points) }}
+
+// Close lets other cursors reuse the memory of c, and of the pieces that it has yielded. Calling it is optional.
+func (c *Cursor) Close() {
+	for index := range c.freeBuffers {
+		decodingBuffers.Put(&c.freeBuffers[index])
+	}
+	c.freeBuffers = nil
+}
+
 // appendParts appends the entries that intersect the interval.
 func (c *Cursor) appendParts(parts []Part, entries []treeformat.Entry) []Part {
 	for index := range entries {
@@ -290,6 +300,8 @@ func (c *Cursor) descend(s *source) (err error) {
 	}
 	if last := len(c.freeBuffers) - 1; s.buffer.Times == nil && last >= 0 {
 		s.buffer, c.freeBuffers = c.freeBuffers[last], c.freeBuffers[:last]
+	} else if s.buffer.Times == nil {
+		s.buffer = *decodingBuffers.Get().(*multirun.Points)
 	}
 	// The runs cannot change the result if they agree, and no other write overlaps them.
 	second := c.sources.getSecond()

@@ -227,6 +227,7 @@ func (r *Reader) Raw(ctx context.Context, interval series.Interval, emit func(se
 		return err
 	}
 	c := r.NewScanCursor(ctx, interval)
+	defer c.Close()
 	batch := GetPointBuffer()
 	defer PointBuffers.Put(batch)
 	err := c.VisitPieces(interval.End, func(next *Piece) error {

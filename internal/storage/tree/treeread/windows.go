@@ -164,6 +164,7 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		return err
 	}
 	c := r.newCursor(ctx, interval, grid.fitsInWindow)
+	defer c.Close()
 	c.Loader.Prefetched, c.usesSections, c.acceptsPartial = upperNodes, true, r.estimatedBand.newEstimateTest(interval, grid)
 	querySpan := uint64(interval.End - interval.Start)
 	if overflow, span := bits.Mul64(width, uint64(expectedCount)+1); overflow == 0 {
