@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -16,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/storage/objectstore/diskcache"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
@@ -93,7 +89,7 @@ func (f *benchmarkFleet) reportRead(name string, streamCount int, interval serie
 	f.meter.requestCount.Store(0)
 	f.meter.sizeBytes.Store(0)
 	startTime := getProcessorTime()
-	require.NoError(f, NewStore(f.store.Blobs.Objects, 128<<20).VisitStreams(objectstore.WithHighPriority(f.Context()), targets, access, func(ctx context.Context, _ int, reader *Reader, _ bool) (err error) {
+	require.NoError(f, NewStore(f.meter, 128<<20).VisitStreams(f.Context(), targets, access, func(ctx context.Context, _ int, reader *Reader, _ bool) (err error) {
 		switch access.Kind {
 		case treeread.AccessWindows:
 			return reader.Windows(ctx, interval, access.Width, func(series.Window) error { return nil })
@@ -169,25 +165,5 @@ func BenchmarkFleetIndex(b *testing.B) {
 		}
 		f.ReportMetric(float64(f.meter.requestCount.Load()), "indexing-GETs")
 		reportReads(f, "")
-	}
-}
-
-// BenchmarkDiskCache reads an event that the node itself has flushed. Run it with -benchtime 1x.
-func BenchmarkDiskCache(b *testing.B) {
-	for _, maxSliceBytes := range []int{math.MaxInt, 96 << 20} {
-		b.Run(fmt.Sprint("MaxSliceBytes=", maxSliceBytes), func(b *testing.B) {
-			for b.Loop() {
-				file, err := os.Create(filepath.Join(b.TempDir(), "cache"))
-				require.NoError(b, err)
-				f := newBenchmarkFleet(b, 10_000, 256, maxSliceBytes)
-				f.store.Blobs.Objects = diskcache.New(f.meter, file, 2<<30)
-				f.appendSpan(5*time.Minute, 4, true)
-				f.appendSpan(5*time.Minute, 4, true)
-				f.reportFlushes()
-				f.reportRead("event", len(f.ids), makeFleetInterval(195*time.Second, 10*time.Second), treeread.Access{Kind: treeread.AccessPoints})
-				f.reportRead("one", 1, series.AllTime, treeread.Access{Kind: treeread.AccessPoints})
-				require.NoError(b, file.Close())
-			}
-		})
 	}
 }
