@@ -18,8 +18,8 @@ import (
 	"github.com/phasordb/phasordb/test/bench/workload"
 )
 
-// restartSettleTime lets the flushes that follow a restart finish.
-const restartSettleTime = 1500 * time.Millisecond
+// restartSettleTime lets the replays and the handoffs that follow a restart finish.
+const restartSettleTime = 5 * time.Second
 
 // FleetReadReport describes one execution of a query of workload.Reads.
 type FleetReadReport struct {
@@ -34,6 +34,10 @@ type FleetReadReport struct {
 }
 
 func (r FleetReadReport) writeSummary(output io.Writer) {
+	if r.State == "peer" {
+		writeSummaryLine(output, "fleet read", "%s (peer): duration_ms=%.0f", r.Name, r.DurationMs)
+		return
+	}
 	writeSummaryLine(output, "fleet read", "%s (%d streams, %s): duration_ms=%.0f node_cpu_seconds=%.2f get_count=%d, %s read",
 		r.Name, r.StreamCount, r.State, r.DurationMs, r.NodeCPUSeconds, r.GetCount, formatBytes(r.ReadBytes))
 }
@@ -44,11 +48,16 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) error {
 	if reads == nil {
 		return nil
 	}
+	flush := func(ctx context.Context) error {
+		r.flushAll(ctx)
+		r.report.FinalFlushMs = 0
+		return ctx.Err()
+	}
 	histories := map[string]*fleetreads.History{}
 	for _, description := range reads.Histories {
 		history := fleetreads.NewHistory(description, prefix, r.options.Seed)
 		meter := monitor.NewUsageMeter(r.local)
-		if err := history.Write(ctx, r.client, r.flushOwners); err != nil {
+		if err := history.Write(ctx, r.client, flush); err != nil {
 			return err
 		}
 		slog.Info("wrote a history", "name", history.Name, "points", history.CountPoints(), "node_cpu_seconds", meter.Sample()[localcluster.RoleNode].CPUSeconds)
