@@ -34,6 +34,7 @@ It has no emptied or reverted store, which the simulation covers.
 | An emptied store | A link that was in transit gave it a head, so it stayed synchronized without its objects | A store must also have an object that is written once, when it joins |
 | Two verifications on SeaweedFS and MinIO | The second still repaired 2 objects. Each repair had replaced only the damaged blob, and the likely cause is two nodes that repaired one object at once | Objects end with a checksum of all their bytes, so a repair can take the whole intact copy |
 | One of 400 random runs with two stores | A store joined, and at once the other one left and was emptied. The remaining head lacked a flush that a checkpoint during the join had released, so only etcd and the replicas' checkpoints still named that root. The model had no invariant for this | A store can remain alone only after a checkpoint that follows its join. The model has that rule, with a mutant |
+| Real servers with the race detector, on saturated cores | Healthy stores missed the fixed timeout of 2 s and left in turn. The site with the only synchronized one was then killed, and queries failed | A store is silent only if another one answers the same node ten times sooner |
 | A silent store | The exclusion took 5.0 s, because the vote began after the node's own test | They overlap, and it takes 3.3 s |
 | The same | The release followed the exclusion by 5 to 8 s. An attempt that had lost the race for the checkpointed revision stayed in etcd, and others waited for twice their last, slow checkpoint | The loser marks its attempt as failed |
 

@@ -94,7 +94,8 @@ func TestStoreInEachSite(t *testing.T) {
 	stores := []*siteStore{startSiteStore(t, s3test.StartServer(t)), startSiteStore(t, s3test.StartMinIO(t))}
 	// The cluster begins on the store with the higher name, which a new cluster would not choose.
 	c := &testCluster{t: t, Cluster: clustertest.Start(t, localcluster.Config{
-		Sites: localcluster.Sites{Count: 3, HasWitness: true}, NodeCount: 4, RangeCount: 8, ObjectStoreURL: stores[1].proxyURL,
+		Sites: localcluster.Sites{Count: 3, HasWitness: true}, NodeCount: 4, RangeCount: 8,
+		CoordinatorCount: 3, JournalGroupSize: 3, ObjectStoreURL: stores[1].proxyURL,
 		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--flush-interval", "2s", "--cache-size", "64KiB"}},
 	})}
 	writes := startLoad(t, c.URL())
@@ -130,6 +131,7 @@ func TestStoreInEachSite(t *testing.T) {
 			lost = append(lost, process.Name)
 		}
 		configStore := c.LoadConfigStore(t.Context())
+		c.waitForStores(synchronized, synchronized)
 		stores[1].isSilent.Store(true)
 		c.Apply(c.Kill, lost...)
 		startTime := time.Now()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
 // runWithTwoStores runs script once for each store as the one that fails, because only one of them receives each checkpoint first.
@@ -86,6 +87,16 @@ func TestScenarioTwoStores(t *testing.T) {
 		before := c.GetState().Stores.Revision
 		c.InterruptStore(failing, outage, false, c.FindOwner(c.drawRange().Index).Host)
 		c.Sleep(outage)
+		if c.GetState().Stores.Revision != before {
+			c.Fail("the list is unchanged", "%+v", c.GetState().Stores)
+		}
+	})
+	runWithTwoStores(t, "a delay of all stores excludes none", func(c *Cluster, _, _ *SiteStore) {
+		before := c.GetState().Stores.Revision
+		for _, host := range listNodeHosts(c) {
+			host.objectRoute.Degrade(remotestore.Conditions{MaxDelay: 1200 * time.Millisecond}, 4*outage)
+		}
+		c.Sleep(4 * outage)
 		if c.GetState().Stores.Revision != before {
 			c.Fail("the list is unchanged", "%+v", c.GetState().Stores)
 		}

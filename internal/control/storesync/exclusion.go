@@ -2,7 +2,6 @@ package storesync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -18,7 +17,6 @@ import (
 const (
 	// voterCount is the number of other nodes that test a suspected store.
 	voterCount = 3
-	voteDelay  = 250 * time.Millisecond
 	// minTestInterval bounds the requests that a slow store causes.
 	minTestInterval  = time.Second
 	exclusionTimeout = 15 * time.Second
@@ -61,7 +59,10 @@ func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
 	if s.ConfigStore.Snapshot().Stores.HasLeft(store) {
 		return
 	}
-	err := s.requireOtherStore(ctx, store)
+	state, err := s.ConfigStore.ReadState(ctx) // Only a complete state shows that the other store is outdated.
+	if err == nil {
+		err = s.requireOtherStore(ctx, state, store.Name)
+	}
 	if err == nil {
 		_, err = s.ConfigStore.Update(ctx, cluster.ExcludeStore(store, fmt.Sprintf("node %s: %v", s.NodeName, failure)))
 	}
@@ -72,7 +73,7 @@ func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
 	slog.Error("excluded an object store; the history is not copied to it until it returns", "store", store.Name, "failure", failure)
 }
 
-// findSharedFailure returns the failure of this node's test, if isFailureShared. A test that passes within voteDelay involves no other node.
+// findSharedFailure returns the failure of this node's test, if isFailureShared.
 func (s *Service) findSharedFailure(ctx context.Context, request *pb.CheckStoreRequest) error {
 	delayContext, endDelay := context.WithCancel(ctx)
 	defer endDelay()
@@ -83,7 +84,7 @@ func (s *Service) findSharedFailure(ctx context.Context, request *pb.CheckStoreR
 		hasPassed.Store(err == nil)
 		return err
 	})
-	if s.Scheduler.Sleep(delayContext, voteDelay); hasPassed.Load() || !s.isFailureShared(ctx, request) {
+	if s.Scheduler.Sleep(delayContext, comparisonDelay); hasPassed.Load() || !s.isFailureShared(ctx, request) {
 		return nil
 	}
 	_, failure := ownTest.Next()
@@ -107,21 +108,4 @@ func (s *Service) isFailureShared(ctx context.Context, request *pb.CheckStoreReq
 		}
 	}
 	return failureMargin > 0
-}
-
-// requireOtherStore fails unless a synchronized store other than failing passes its test. An exclusion would gain nothing otherwise.
-func (s *Service) requireOtherStore(ctx context.Context, failing cluster.Store) error {
-	state, err := s.ConfigStore.ReadState(ctx)
-	if err != nil {
-		return err
-	}
-	err = errors.New("no other store is synchronized")
-	for _, store := range state.Stores.Select(cluster.StoreSynchronized) {
-		if store.Name != failing.Name {
-			if err = s.testStore(ctx, makeTestRequest(store, storeset.ComputeRequiredRevision(state))); err == nil {
-				break
-			}
-		}
-	}
-	return err
 }

@@ -28,9 +28,12 @@ import (
 const (
 	// DefaultCopyBytesPerSecond is the default of Dependencies.CopyBytesPerSecond.
 	DefaultCopyBytesPerSecond = 200 << 20
-	// A store fails a test, which is a listing and an upload of one byte, if that takes testTimeout.
-	testTimeout = 2 * time.Second
-	callTimeout = testTimeout + time.Second
+	// A store fails a test, which is a listing and an upload of one byte, if that takes testTimeout, and minSlowdownFactor times as long as in another store.
+	testTimeout       = 2 * time.Second
+	minSlowdownFactor = 10
+	// A test that passes within comparisonDelay involves no other store and no other node.
+	comparisonDelay = 250 * time.Millisecond
+	callTimeout     = testTimeout + time.Second
 )
 
 var errTestTimeout = fmt.Errorf("it did not answer within %v", testTimeout)
@@ -96,37 +99,84 @@ func (s *Service) CheckStore(ctx context.Context, request *pb.CheckStoreRequest)
 	return response, ctx.Err()
 }
 
-// testStore returns within testTimeout, even if the store is a hung mount.
+// testStore takes a store as silent only if another one answers several times sooner. Otherwise saturated processors or a
+// congested link, which delay all stores, would cost the cluster its second copy.
 func (s *Service) testStore(ctx context.Context, request *pb.CheckStoreRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var result error
+	startTime, isFinished := s.Scheduler.Now(), task.NewSignal()
+	s.Scheduler.Go(func() {
+		result = s.performTest(ctx, request)
+		isFinished.Notify()
+	})
+	waitForResult := func(timeout time.Duration) bool {
+		waitContext, cancel := s.Scheduler.WithTimeout(ctx, max(timeout-s.Scheduler.Since(startTime).Abs(), 0))
+		defer cancel()
+		return s.Scheduler.Wait(waitContext, isFinished) || task.TryReceive(isFinished)
+	}
+	if waitForResult(comparisonDelay) {
+		return result
+	}
+	timeout := testTimeout
+	if request.Probe == 0 {
+		if s.requireOtherStore(ctx, s.ConfigStore.Snapshot(), request.Store) != nil {
+			return nil
+		}
+		timeout = max(timeout, minSlowdownFactor*(s.Scheduler.Since(startTime)-comparisonDelay))
+	}
+	if waitForResult(timeout) {
+		return result
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return errTestTimeout
+}
+
+// requireOtherStore fails unless another store than failingName passes its test, and the cluster can continue with that alone.
+func (s *Service) requireOtherStore(ctx context.Context, state *cluster.State, failingName string) error {
+	err := errors.New("no other store is synchronized")
+	for _, store := range state.Stores.Stores {
+		if store.Name == failingName || !store.IsSelfSufficient() {
+			continue
+		}
+		request := makeTestRequest(store, storeset.ComputeRequiredRevision(state))
+		if err = s.callWithTimeout(ctx, func(ctx context.Context) error { return s.performTest(ctx, request) }); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// performTest can block without limit, as on a hung mount.
+func (s *Service) performTest(ctx context.Context, request *pb.CheckStoreRequest) error {
 	member := s.Stores.FindMember(request.Store)
 	if member == nil {
 		return storeset.ErrNotConfigured
 	}
 	if request.Probe != 0 {
 		member.RecordUploadResult(nil) // Earlier failures must not end the join.
-	} else if err := member.GetUploadFailure(); err != nil {
+		isFound, err := storeidentity.Probe(request.Probe).IsIn(ctx, member)
+		if err == nil && !isFound {
+			return errors.New("it lacks an object that another node has just written, so the nodes have different URLs for it")
+		}
 		return err
 	}
-	return s.callWithTimeout(ctx, func(ctx context.Context) error {
-		if request.Probe != 0 {
-			isFound, err := storeidentity.Probe(request.Probe).IsIn(ctx, member)
-			if err == nil && !isFound {
-				return errors.New("it lacks an object that another node has just written, so the nodes have different URLs for it")
-			}
+	if err := member.GetUploadFailure(); err != nil {
+		return err
+	}
+	// An unmounted store must receive no object.
+	if request.CheckpointRevision != 0 {
+		if err := member.CheckHead(ctx, s.ConfigStore.Snapshot(), request.CheckpointRevision); err != nil {
 			return err
 		}
-		// An unmounted store must receive no object.
-		if request.CheckpointRevision != 0 {
-			if err := member.CheckHead(ctx, s.ConfigStore.Snapshot(), request.CheckpointRevision); err != nil {
-				return err
-			}
-		}
-		probe, err := storeidentity.WriteProbe(ctx, s.Scheduler, member)
-		if err == nil {
-			s.Scheduler.Go(func() { s.deleteProbe(ctx, probe, member) })
-		}
-		return err
-	})
+	}
+	probe, err := storeidentity.WriteProbe(ctx, s.Scheduler, member)
+	if err == nil {
+		s.Scheduler.Go(func() { s.deleteProbe(ctx, probe, member) })
+	}
+	return err
 }
 
 func (s *Service) deleteProbe(ctx context.Context, probe storeidentity.Probe, member *storeset.Member) {
