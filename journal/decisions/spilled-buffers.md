@@ -32,7 +32,7 @@ All runs had 6 nodes, 3 replicas, 3 coordinators and the generator on 4 cores of
 | --- | --- | --- |
 | Discard all buffers ("Keep accepting writes when full buffers cannot be flushed") | Every query of recent data read segments without a file: 44% of a replica's time | Keep the newest generation in memory. With buffers of 12 MiB, which hold 4 s, that alone changed nothing. With the default, a generation outlasts the delay of a rewrite |
 | | Those reads congested the replica, which paused the rewrites that would have ended them. Writes fell from 1.8 to 0.1 M points/s | A segment is rewritten once its reads have decoded it 8 times. The worst stall in the outage fell from over 10 s to 160 ms |
-| Catch-up | Nodes that had caught up flushed without a pause for the space that others held, and at 80% of the quota no flush yielded to writes. Stalls reached 32 s | Flushes that free almost nothing wait 10 s, and a catch-up yields up to 95%. Stalls reached 11 s |
+| Catch-up | Nodes that had caught up flushed without a pause for the space that others held, and at 80% of the quota no flush yielded to writes. Stalls reached 32 s | Flushes that free almost nothing wait 10 s, and a catch-up yields up to 95%. Stalls reached 11 s, beside a compilation |
 | | The coordinators counted the outage as a stalled replay, and moved all inherited ranges at its end | The outage restarts those timers |
 | | All nodes began steps of 32 MiB in one instant, and two were sealed after 179 ms of silence | Steps grow from 64 KiB, at the lowest share of the processors. No seal in the next three runs |
 

@@ -46,8 +46,11 @@ func (f *Flusher) runSpills(ctx context.Context) {
 		if !f.isSpillDue(isBlocked) || (!isBlocked && catchUpTime == 0) || f.config.GetState().HasLostMajority(f.config.JournalID) {
 			continue
 		}
-		// The first spill of a range only freezes its buffers.
-		if !f.spillBuffers(ctx, isBlocked) && !f.spillBuffers(ctx, isBlocked) {
+		hasSpace := f.spillBuffers(ctx, isBlocked)
+		if !hasSpace { // Each spill discards only the older generation.
+			hasSpace = f.spillBuffers(ctx, isBlocked)
+		}
+		if !hasSpace {
 			f.scheduler.Sleep(ctx, flushCheckInterval)
 		}
 	}
