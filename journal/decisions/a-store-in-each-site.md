@@ -56,4 +56,4 @@ Release 0.4.0 ignores it, so it needs no format version.
 
 ## Lines
 
-Without tests, `internal/control/storeset` and `storesync` add 2,253 lines. Nothing was replaced, because the cluster had no such function.
+Without tests, `internal/control/storeset` and `storesync` add 2,312 lines. Nothing was replaced, because the cluster had no such function.
