@@ -83,7 +83,19 @@ func (s *starter) leaveIfRemoved(ctx context.Context, server *etcdserver.EtcdSer
 
 // readLocalKey returns the value that server has applied, which is empty for an absent key.
 func readLocalKey(ctx context.Context, server *etcdserver.EtcdServer, key string) (string, error) {
-	response, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
+	var response *etcdserverpb.RangeResponse
+	var err error
+	isRead := make(chan struct{})
+	// A read of a closed database panics. etcd closes it only after an attached function has returned, and starts none while it stops.
+	server.GoAttach(func() {
+		defer close(isRead)
+		response, err = server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
+	})
+	select {
+	case <-isRead:
+	case <-server.StopNotify():
+		return "", errors.New("the etcd member has stopped")
+	}
 	if err != nil || len(response.Kvs) == 0 {
 		return "", err
 	}

@@ -56,13 +56,14 @@ func StartSupervised(ctx context.Context, config Config, identity Identity, poli
 	v.config = config
 	ctx, cancel := context.WithCancel(ctx)
 	isVoter, stopRequested, finished := task.NewSignal(), make(chan struct{}), make(chan error, 1)
-	go func() {
+	var running sync.WaitGroup
+	running.Go(func() {
 		err := v.run(ctx, isVoter, stopRequested)
 		finished <- err
 		if err != nil {
 			fail(err)
 		}
-	}()
+	})
 	select {
 	case err := <-finished:
 		cancel()
@@ -71,7 +72,7 @@ func StartSupervised(ctx context.Context, config Config, identity Identity, poli
 		return sync.OnceFunc(func() {
 			close(stopRequested)
 			cancel()
-			_ = <-finished // fail has received any error.
+			running.Wait()
 		}), nil
 	}
 }
@@ -138,7 +139,7 @@ func (v *supervisor) recordVoter(ctx context.Context) error {
 	v.mutex.Unlock()
 	go func() {
 		for ctx.Err() == nil {
-			if _, err := server.Range(newRequestContext(ctx), &etcdserverpb.RangeRequest{Key: []byte("/")}); err == nil {
+			if _, err := server.Range(newRequestContext(ctx), &etcdserverpb.RangeRequest{Key: []byte("/"), CountOnly: true}); err == nil {
 				v.mutex.Lock()
 				defer v.mutex.Unlock()
 				v.hasVoted = v.hasVoted || v.server == server
