@@ -3,6 +3,7 @@
 package operationstest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -189,13 +190,18 @@ func TestFailingGarbageCollectionIsReported(t *testing.T) {
 	writes.verify()
 }
 
-func TestFullBufferMakesRangesUnavailable(t *testing.T) {
+// The buffers fill first, but only the journal limits the writes.
+func TestBlockedFlushesMakeRangesUnavailableAtTheQuota(t *testing.T) {
+	const quotaBytes = 1 << 20
 	c := startCluster(t, localcluster.Config{NodeCount: 1,
-		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--buffer-limit", "1MiB"}}})
+		ExtraArgs: map[localcluster.Role][]string{
+			localcluster.RoleNode: {"--buffer-limit", "1MiB"}, localcluster.RoleJournal: {"--quota", fmt.Sprint(quotaBytes)},
+		}})
 	unblockFlushes := c.blockFlushes()
 	writes := startLoad(t, c.URL())
 	waitForStatus(t, c.getFirstNodeURL(), "the node refuses all writes", func(status *series.ClusterStatus) bool {
-		return status.Ranges.Serving == 0 && status.Problems[0].Code == "writes_refused"
+		isRefusal := func(problem series.Problem) bool { return problem.Code == "writes_refused" }
+		return status.Ranges.Serving == 0 && slices.ContainsFunc(status.Problems, isRefusal) && status.Nodes[0].UnflushedJournalBytes > quotaBytes/2
 	})
 	unblockFlushes()
 	waitForProblems(t, c.getFirstNodeURL())

@@ -69,7 +69,7 @@ func listNodeOutages(name string, report *pb.NodeStatus) (problems problemList) 
 }
 
 func diagnoseFlushes(problems *problemList, name string, report *pb.NodeStatus) {
-	const consequence = " Writes are refused once the journal or the buffer is full."
+	const consequence = " Writes are refused once the journal is full."
 	switch {
 	case report.FlushError == "":
 	case report.FlushFailingMs == 0:
