@@ -46,6 +46,7 @@ Five of those seconds are waits for servers that do not answer.
 | --- | --- | --- |
 | A returning coordinator panicked | Its etcd stopped on learning of its removal, closed its database, and kept its listeners. The next read dereferenced a closed transaction. | A gate ends the requests before the database closes. The member's own periodic read needed the same protection, as a run with the race detector showed. |
 | With the gate, the former leader never stopped | The gate waited for renewals of leases, which end only after the database closes | They bypass it, and the wait has a timeout. |
+| The command timed out at the fence when a survivor was the leader, and the other site was paused | A leader asks each peer in turn for its version, with a timeout of 9 s, and etcd stops only after that. I took this from its source, and not from a stack trace. | The member shuts down its connections to the peers while it stops. A connection attempt that gets no answer still costs 3 s. |
 | A coordinator's status listed five unreachable voters | Its `--etcd` defaults to its own member | The status and the command also ask the voters that etcd lists. |
 | A client would never have found the survivor | The routes named only owners, and all of those can be in one site. I found that by reading, after the tests had passed with the URLs of every node. | The routes name three nodes of each site. The test now gives the client one URL, and drains the other site. |
 

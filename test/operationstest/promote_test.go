@@ -104,7 +104,10 @@ func TestPromoteInTwoSites(t *testing.T) {
 		arguments = c.waitForPromoteCommand(c.listSiteNames(1, role)[0], false)
 	}
 	promoted := task.StartCalls(task.System, 1, func(int) error {
-		_, err := c.RunCommand(t.Context(), arguments...)
+		output, err := c.RunCommand(t.Context(), arguments...)
+		if t.Context().Err() == nil {
+			t.Log(output)
+		}
 		return err
 	})
 	for _, name := range standbys {

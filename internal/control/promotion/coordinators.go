@@ -159,7 +159,7 @@ func (p *promoter) runStep(
 	ctx context.Context, operation string, targets []survivor,
 	send func(etcd.Coordinator, context.Context, *pb.PromotionRequest) error, request *pb.PromotionRequest, isDone func(*pb.CoordinatorReport) bool,
 ) error {
-	ctx, cancel := p.Scheduler.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := p.Scheduler.WithTimeout(ctx, restartTimeout)
 	defer cancel()
 	return p.Scheduler.ForEach(ctx, len(targets), len(targets), func(ctx context.Context, index int) error {
 		target, isSent := &targets[index], send == nil
@@ -170,6 +170,6 @@ func (p *promoter) runStep(
 			}
 			isSent = isSent || send(target.Coordinator, ctx, request) == nil
 		}
-		return fmt.Errorf("%s coordinator %s: no result within %v; read its log, and run the command again", operation, target.Report.Name, stepTimeout)
+		return fmt.Errorf("%s coordinator %s: no result within %v; read its log, and run the command again", operation, target.Report.Name, restartTimeout)
 	})
 }

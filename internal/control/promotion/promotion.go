@@ -24,7 +24,9 @@ const (
 	// quorumTimeout leaves a config store that has a quorum the time for an election.
 	quorumTimeout = 3 * time.Second
 	stepTimeout   = 20 * time.Second
-	pollInterval  = 50 * time.Millisecond
+	// restartTimeout covers the requests to silent peers that a stopping etcd leader finishes first.
+	restartTimeout = 40 * time.Second
+	pollInterval   = 50 * time.Millisecond
 )
 
 // The reasons for which a promotion is refused.

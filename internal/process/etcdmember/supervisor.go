@@ -126,7 +126,7 @@ func (v *supervisor) runMember(ctx context.Context, isVoter task.Signal, stopReq
 	cancel()
 	<-isStarted
 	if server := v.takeServer(); server != nil && step != nil {
-		server.HardStop() // Unlike stop, it has no timeout, and returns once the disk is closed.
+		stopWithoutPeers(server) // Unlike stop, it has no timeout.
 	}
 	stop()
 	return step, err
