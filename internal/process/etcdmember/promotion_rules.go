@@ -5,14 +5,19 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 // This file has what a promotion changes in the start of a member. The supervisor of each method may be nil.
 
 // promotionsHeader has the lineage of a member in each response at its peer address, as JSON. It is absent without a promotion.
 const promotionsHeader = "X-Phasordb-Promotions"
+
+// promotedPeerTimeout covers several probes, because one can time out on a busy host.
+const promotedPeerTimeout = 5 * time.Second
 
 func (v *supervisor) getRecord() (_ promotionRecord, isPromoted bool) {
 	if v == nil {
@@ -100,9 +105,15 @@ func (v *supervisor) hasPromotedPeer(ctx context.Context) bool {
 	if running == nil {
 		return false
 	}
-	for _, peer := range running.probePeers(ctx, diskState{}) {
-		if peer != nil && peer.Promotions.Compare(own) == lineage.Descendant {
-			return true
+	ctx, cancel := context.WithTimeout(ctx, promotedPeerTimeout)
+	defer cancel()
+	for hasSilentPeer := true; hasSilentPeer && task.System.Sleep(ctx, retryDelay); {
+		hasSilentPeer = false
+		for _, peer := range running.probePeers(ctx, diskState{}) {
+			if peer != nil && peer.Promotions.Compare(own) == lineage.Descendant {
+				return true
+			}
+			hasSilentPeer = hasSilentPeer || peer == nil
 		}
 	}
 	return false
