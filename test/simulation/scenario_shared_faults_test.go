@@ -89,13 +89,13 @@ func TestScenarioSlowDisksOfAllReplicasDoNotSealTheOnlyNodeThatWrites(t *testing
 }
 
 // pauseOwners stands for saturated hosts, whose nodes are late only while they own ranges.
-func (c *Cluster) pauseOwners(duration time.Duration) {
+func (c *Cluster) pauseOwners(duration, longestPause time.Duration) {
 	for end := c.Now() + duration; c.Now() < end; c.Sleep(100 * ms) {
 		state := c.GetState()
 		for _, journal := range state.ListOpenJournals() {
 			index := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == journal.Node })
 			if state.OwnsRanges(journal.ID) && c.loop.DrawChance(0.15) {
-				c.Nodes[index].Pause(c.loop.DrawDuration(20*ms, 250*ms))
+				c.Nodes[index].Pause(c.loop.DrawDuration(20*ms, longestPause))
 			}
 		}
 	}
@@ -104,9 +104,9 @@ func (c *Cluster) pauseOwners(duration time.Duration) {
 func TestScenarioSealsEndWhileEveryOwnerIsLate(t *testing.T) {
 	runFleetScript(t, func(c *Cluster) {
 		c.waitUntilEveryNodeOwnsRanges()
-		c.pauseOwners(20 * time.Second)
+		c.pauseOwners(20*time.Second, 250*ms)
 		earlyCount := c.counts["sealed journals"]
-		c.pauseOwners(20 * time.Second)
+		c.pauseOwners(20*time.Second, 250*ms)
 		if sealCount, limit := c.counts["sealed journals"], len(c.Nodes)/2; sealCount > min(limit, earlyCount) {
 			c.Fail("the seals of an overload end", "%d seals, %d of them in the first 20 s, expected at most %d and none later", sealCount, earlyCount, limit)
 		}
@@ -118,9 +118,22 @@ func TestScenarioSaturatedHostsGetNoNodeSealed(t *testing.T) {
 	const check = "a delay that all owners share seals none"
 	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) {
 		c.waitUntilEveryNodeOwnsRanges()
-		c.pauseOwners(20 * time.Second)
+		c.pauseOwners(20*time.Second, 250*ms)
 		if sealCount := c.counts["sealed journals"]; sealCount > 0 {
 			c.Fail(check, "%d seals", sealCount)
 		}
 	}), check)
+}
+
+func TestScenarioSaturationCausesFewSeals(t *testing.T) {
+	for _, longestPause := range []time.Duration{250 * ms, time.Second, 3 * time.Second} {
+		t.Run(longestPause.String(), func(t *testing.T) {
+			runFleetScript(t, func(c *Cluster) {
+				c.waitUntilEveryNodeOwnsRanges()
+				start := c.Now()
+				c.pauseOwners(40*time.Second, longestPause)
+				t.Logf("%v: seals=%d stall=%v", longestPause, c.counts["sealed journals"], c.GetMaxWriteLatency(start))
+			})
+		})
+	}
 }

@@ -93,6 +93,9 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed, surc
 	typicalLag := getLowerMedian(g.nodes, func(n *node) time.Duration { return n.replicaPeak })
 	isBusy := findBusyDomains(g.nodes, medians[commitPath] > baseTolerances[commitPath])
 	sharedAllowance := max(g.recoveryAllowance, g.getOverloadAllowance(d.getSuspectedFraction()))
+	if variant != "" {
+		sharedAllowance = g.recoveryAllowance
+	}
 	for _, n := range g.nodes {
 		n.medians = medians
 		allowance := sharedAllowance

@@ -40,6 +40,7 @@ type Detector struct {
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
 	budget         sealBudget
+	backoff        backoff
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -58,6 +59,7 @@ func (d *Detector) Observe(observation Observation) {
 		if d.statuses[n.journal.ID] != protocol.Alive {
 			n.aliveTime = 0
 		}
+		n.hasExited = d.statuses[n.journal.ID] == protocol.Failed && (n.hasExited || n.replicaPeak < minSharedSilence)
 	}
 	for _, n := range d.nodes {
 		n.applyPeerLag(d.attributePeerLag(n))
@@ -66,6 +68,10 @@ func (d *Detector) Observe(observation Observation) {
 		}
 	}
 	surcharge := d.getSurcharge()
+	if variant != "" {
+		surcharge = d.updateBackoff()
+		d.backoff.duration = surcharge
+	}
 	var clusterLags typicalLags
 	if len(d.nodes) > 0 {
 		clusterLags.measurePaths(d.nodes, peerPath, configStorePath)
@@ -150,7 +156,7 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		return d.statuses[id] != protocol.Failed && !n.journal.Draining && !n.isLate() && reasons[id] == "" && reported[id] == ""
 	})
-	if maySealSuspects {
+	if maySealSuspects && variant == "" {
 		d.applySealBudget(reasons)
 	}
 	maps.Copy(reasons, reported) // The caller has watched these fail for seconds, so the budget does not delay them.
@@ -158,8 +164,8 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		switch {
 		case d.sharesSilence(n):
-		case d.statuses[id] == protocol.Failed:
-			failures = append(failures, cluster.Failure{Journal: id, Reason: "it exited, or sends nothing to a majority of its journal group"})
+		case d.statuses[id] == protocol.Failed && !d.isWithinBackoff(n):
+			failures = append(failures, cluster.Failure{Journal: id, Reason: "it exited, or sends nothing to a majority of its journal group", IsSuspicion: variant != "" && !n.hasExited})
 		case reasons[id] != "" && n.rangeCount > 0 && maySealSuspects:
 			failures = append(failures, cluster.Failure{Journal: id, Reason: reasons[id], IsSuspicion: true})
 		}

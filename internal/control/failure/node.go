@@ -41,6 +41,8 @@ type node struct {
 	rangeCount int
 	// aliveTime is the time for which a majority of the replicas has received from the node without interruption.
 	aliveTime time.Duration
+	// hasExited means that the replicas reported its failure before their timeout.
+	hasExited bool
 
 	// reported collects the entries of the replicas' reports during one observation.
 	reported []reportedLag
