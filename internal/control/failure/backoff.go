@@ -1,81 +1,40 @@
 package failure
 
 import (
-	"os"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
-var variant = os.Getenv("PHASORDB_DETECTOR")
-
+// The backoff raises every tolerance while takeovers do not end the lags. On saturated hosts, each one would cause the next.
+// journal/decisions/detector-backoff.md has the measurements.
 const (
-	// After k takeovers on suspicion, every tolerance rises by backoffUnit * (backoffFactor^k - 1), up to maxBackoff.
-	backoffUnit   = 100 * time.Millisecond
-	backoffFactor = 4
-	maxBackoff    = 10 * time.Second
+	// After k takeovers on suspicion within backoffLifetime, the backoff is backoffUnit * (backoffFactor^k - 1), up to maxBackoff.
+	backoffUnit     = 100 * time.Millisecond
+	backoffFactor   = 4
+	maxBackoff      = 10 * time.Second
+	backoffLifetime = 2 * time.Minute
 	// Suspicions within one sharedTakeoverTime have one cause, such as the loss of a rack.
 	sharedTakeoverTime = 100 * time.Millisecond
-	// The backoff ends once the owners of at most one host have had a lag within recoveredTime.
-	recoveredTime = 2 * time.Second
 )
 
-// backoff raises the tolerances while takeovers do not end the lags. On saturated hosts, each one would cause the next.
-type backoff struct {
-	duration time.Duration
-	// recoveredState is the last state in which the cluster had recovered, or nil.
-	recoveredState *cluster.State
-	// laggedAt has the last time at which an owner of each host exceeded a base tolerance.
-	laggedAt map[cluster.Location]time.Time
+// computeBackoff is limited by the lags that remain, so it ends with them, and a later real fault does not wait for it.
+func (d *Detector) computeBackoff() (backoff time.Duration) {
+	for range d.countRecentTakeovers() {
+		backoff = min(backoffFactor*backoff+(backoffFactor-1)*backoffUnit, maxBackoff)
+	}
+	if backoff == 0 {
+		return 0
+	}
+	return min(backoff, backoffFactor*d.findSharedLag())
 }
 
-// updateBackoff returns what earlier suspicions add to each tolerance.
-func (d *Detector) updateBackoff() time.Duration {
-	b := &d.backoff
-	if b.laggedAt == nil {
-		b.laggedAt = map[cluster.Location]time.Time{}
-	}
-	for _, n := range d.nodes {
-		if n.rangeCount > 0 && n.hasLag() {
-			b.laggedAt[n.domain] = d.time
-		}
-	}
-	for domain, laggedAt := range b.laggedAt {
-		if d.time.Sub(laggedAt).Abs() >= recoveredTime {
-			delete(b.laggedAt, domain)
-		}
-	}
-	if variant == "plain" {
-		hosts := map[cluster.Location]bool{}
-		for _, quarantine := range d.state.Quarantines {
-			if quarantine.IsSuspicion && d.time.Sub(quarantine.Start) < 2*time.Minute {
-				hosts[quarantine.Host] = true
-			}
-		}
-		return computeBackoff(len(hosts))
-	}
-	if len(b.laggedAt) <= 1 {
-		b.recoveredState = d.state
-	}
-	return computeBackoff(b.countTakeovers(d.state))
-}
-
-func computeBackoff(takeoverCount int) (duration time.Duration) {
-	for range takeoverCount {
-		duration = min(backoffFactor*duration+(backoffFactor-1)*backoffUnit, maxBackoff)
-	}
-	return duration
-}
-
-// countTakeovers counts those on suspicion since the cluster last recovered.
-func (b *backoff) countTakeovers(state *cluster.State) (takeoverCount int) {
+func (d *Detector) countRecentTakeovers() (takeoverCount int) {
 	var starts []time.Time
-	for name, quarantine := range state.Quarantines {
-		if !quarantine.IsSuspicion {
-			continue
-		}
-		if b.recoveredState == nil || b.recoveredState.Quarantines[name] == nil || !b.recoveredState.Quarantines[name].Start.Equal(quarantine.Start) {
+	for _, quarantine := range d.state.Quarantines {
+		if quarantine.IsSuspicion && d.time.Sub(quarantine.Start).Abs() < backoffLifetime {
 			starts = append(starts, quarantine.Start)
 		}
 	}
@@ -89,16 +48,34 @@ func (b *backoff) countTakeovers(state *cluster.State) (takeoverCount int) {
 	return takeoverCount
 }
 
-func (n *node) hasLag() bool {
-	for measured := range pathCount {
-		if n.getRecentLag(measured) > baseTolerances[measured] {
-			return true
+// findSharedLag returns the recent lag that the owners of two hosts have reached.
+func (d *Detector) findSharedLag() time.Duration {
+	hostLags := map[cluster.Location]time.Duration{}
+	for _, n := range d.nodes {
+		if n.rangeCount > 0 {
+			hostLags[n.domain] = max(hostLags[n.domain], n.getPastLag())
 		}
 	}
-	return false
+	lags := slices.Sorted(maps.Values(hostLags))
+	if len(lags) < 2 {
+		return 0
+	}
+	return lags[len(lags)-2]
 }
 
-// isWithinBackoff reports whether n has been silent for less than the backoff beyond the replicas' timeout.
+// getPastLag omits the start of a running stall, which would otherwise postpone its own detection.
+func (n *node) getPastLag() (lag time.Duration) {
+	for measured := range pathCount {
+		if n.getRecentLag(measured) > baseTolerances[measured] {
+			lag = max(lag, n.peaks[measured].getEarlierPeak())
+		} else {
+			lag = max(lag, n.peaks[measured].getPeak())
+		}
+	}
+	return lag
+}
+
+// isWithinBackoff reports whether the replicas' timeout for a silent node has not yet been exceeded by the backoff.
 func (d *Detector) isWithinBackoff(n *node) bool {
-	return d.backoff.duration > 0 && !n.hasExited && n.overdue < minSharedSilence+d.backoff.duration
+	return !n.hasExited && n.overdue < minSharedSilence+d.backoff
 }

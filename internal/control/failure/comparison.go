@@ -49,9 +49,10 @@ type verdict struct {
 	excess time.Duration
 	// delay is the integral of the squared excess of the lag, so that a long stall weighs more than many short
 	// ones. It is 1 once a stall has exceeded the tolerance by the cost of a takeover.
-	delay     float64
-	isSilent  bool
-	surcharge time.Duration
+	delay    float64
+	isSilent bool
+	// backoff is the lowest value that the Detector's has had since the node became late.
+	backoff time.Duration
 	// healthyTime is the time since the node was last late, or since its journal was first observed.
 	healthyTime time.Duration
 	wasLate     bool
@@ -77,8 +78,8 @@ func (g *group) getTypicalLags(lags typicalLags) (peaks, present [pathCount]time
 	return peaks, present
 }
 
-// compareGroup updates the verdicts of the nodes of g. surcharge is added to each tolerance for a seal.
-func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed, surcharge time.Duration) {
+// compareGroup updates the verdicts of the nodes of g.
+func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.Duration) {
 	medians, present := g.getTypicalLags(clusterLags)
 	g.updateRecoveryAllowance(elapsed, max(present[replicaPath], present[commitPath]))
 	var margins [pathCount]time.Duration
@@ -92,21 +93,17 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed, surc
 	maxOverdue := silenceLimit + toleranceFactor*getLowerMedian(g.nodes, func(n *node) time.Duration { return n.overdue })
 	typicalLag := getLowerMedian(g.nodes, func(n *node) time.Duration { return n.replicaPeak })
 	isBusy := findBusyDomains(g.nodes, medians[commitPath] > baseTolerances[commitPath])
-	sharedAllowance := max(g.recoveryAllowance, g.getOverloadAllowance(d.getSuspectedFraction()))
-	if variant != "" {
-		sharedAllowance = g.recoveryAllowance
-	}
 	for _, n := range g.nodes {
 		n.medians = medians
-		allowance := sharedAllowance
+		allowance := g.recoveryAllowance
 		if isBusy[n.domain] {
 			allowance += busyTolerance
 		}
 		for measured := range pathCount {
 			n.tolerances[measured] = baseTolerances[measured] + margins[measured] + allowance
 		}
-		n.accumulateDelay(elapsed, surcharge, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained())))
-		n.isSilent = n.overdue >= maxOverdue+typicalLag+allowance+n.surcharge
+		n.accumulateDelay(elapsed, d.backoff, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained())))
+		n.isSilent = n.overdue >= maxOverdue+typicalLag+allowance+n.backoff
 	}
 }
 
@@ -147,7 +144,7 @@ func (n *node) getRecentLag(measured path) time.Duration {
 	return n.lags[measured]
 }
 
-func (n *node) accumulateDelay(elapsed, surcharge, cost time.Duration) {
+func (n *node) accumulateDelay(elapsed, backoff, cost time.Duration) {
 	n.excess = 0
 	for measured := range pathCount {
 		n.excess = max(n.excess, n.getRecentLag(measured)-n.tolerances[measured])
@@ -155,10 +152,10 @@ func (n *node) accumulateDelay(elapsed, surcharge, cost time.Duration) {
 	n.healthyTime += elapsed
 	if n.excess > 0 {
 		n.healthyTime, n.wasLate = 0, true
-		surcharge = min(surcharge, n.surcharge) // A later takeover has not caused this lag.
+		backoff = min(backoff, n.backoff) // A later takeover has not caused this lag.
 	}
-	n.surcharge = surcharge
-	relativeExcess := max(n.excess-surcharge, 0).Seconds() / cost.Seconds()
+	n.backoff = backoff
+	relativeExcess := max(n.excess-backoff, 0).Seconds() / cost.Seconds()
 	n.delay *= 1 - elapsed.Seconds()/delayLifetime.Seconds()
 	n.delay += 3 * relativeExcess * relativeExcess * elapsed.Seconds() / cost.Seconds()
 	if n.rangeCount == 0 {

@@ -39,8 +39,7 @@ type Detector struct {
 	unusable      map[cluster.JournalID]bool
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
-	budget         sealBudget
-	backoff        backoff
+	backoff        time.Duration
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -67,21 +66,15 @@ func (d *Detector) Observe(observation Observation) {
 			n.peaks[measured].add(elapsed, n.getRecentLag(measured))
 		}
 	}
-	surcharge := d.getSurcharge()
-	if variant != "" {
-		surcharge = d.updateBackoff()
-		d.backoff.duration = surcharge
-	}
+	d.backoff = d.computeBackoff()
 	var clusterLags typicalLags
 	if len(d.nodes) > 0 {
 		clusterLags.measurePaths(d.nodes, peerPath, configStorePath)
 	}
 	for _, g := range d.groups {
 		g.measureReplicas(observation, elapsed)
-		g.measureOwners(elapsed)
-		d.compareGroup(g, clusterLags, elapsed, surcharge)
+		d.compareGroup(g, clusterLags, elapsed)
 	}
-	d.updateSealBudget(elapsed)
 	d.updateReconnectGrace(elapsed)
 }
 
@@ -156,16 +149,14 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		return d.statuses[id] != protocol.Failed && !n.journal.Draining && !n.isLate() && reasons[id] == "" && reported[id] == ""
 	})
-	if maySealSuspects && variant == "" {
-		d.applySealBudget(reasons)
-	}
-	maps.Copy(reasons, reported) // The caller has watched these fail for seconds, so the budget does not delay them.
+	maps.Copy(reasons, reported)
 	for _, n := range d.nodes {
 		id := n.journal.ID
 		switch {
 		case d.sharesSilence(n):
 		case d.statuses[id] == protocol.Failed && !d.isWithinBackoff(n):
-			failures = append(failures, cluster.Failure{Journal: id, Reason: "it exited, or sends nothing to a majority of its journal group", IsSuspicion: variant != "" && !n.hasExited})
+			const reason = "it exited, or sends nothing to a majority of its journal group"
+			failures = append(failures, cluster.Failure{Journal: id, Reason: reason, IsSuspicion: !n.hasExited})
 		case reasons[id] != "" && n.rangeCount > 0 && maySealSuspects:
 			failures = append(failures, cluster.Failure{Journal: id, Reason: reasons[id], IsSuspicion: true})
 		}

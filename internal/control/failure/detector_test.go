@@ -205,18 +205,6 @@ func TestSuspicionNeverEndsTheLastOpenJournals(t *testing.T) {
 	require.Empty(t, f.ListFailures(map[cluster.JournalID]string{1: "it cannot flush", 2: "it cannot flush"}))
 }
 
-func TestRecentSuspicionsRaiseTheToleranceButBlockNoTakeover(t *testing.T) {
-	f := newTestFleet(16)
-	for id := cluster.JournalID(9); id <= 16; id++ {
-		f.addQuarantine(id, time.Minute)
-	}
-	f.observeFor(10*ms, delayUpTo(0, 0))
-	sealed, _ := f.observeFor(2*time.Second, delayUpTo(2, 100*ms))
-	require.Empty(t, sealed)
-	sealed, _ = f.observeFor(100*ms, delayUpTo(2, 400*ms))
-	require.Equal(t, journalIDs{1, 2}, sealed)
-}
-
 func TestQuarantineCoversTheHostUnlessItsCapacityIsNeeded(t *testing.T) {
 	f := newTestFleet(16)
 	f.addQuarantine(2, time.Minute)

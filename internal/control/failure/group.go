@@ -25,7 +25,6 @@ type group struct {
 	// replicaLag is the time for which the fastest majority of the replicas has not synced, or not reported.
 	replicaLag      time.Duration
 	replicaLagPeaks peakWindow[time.Duration]
-	ownerLagPeaks   peakWindow[time.Duration]
 	// recoveryAllowance is the time that remains for the nodes to recover from a shared delay. It raises every tolerance.
 	recoveryAllowance time.Duration
 }

@@ -58,7 +58,6 @@ type node struct {
 	sharedPeerLag time.Duration
 
 	verdict
-	budgetUsage
 }
 
 // applyReports sets the lags of all paths but peerPath.

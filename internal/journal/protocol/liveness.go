@@ -18,11 +18,7 @@ const (
 	ReplicaTimeout = 2 * time.Second
 
 	silenceTimeout = 500 * time.Millisecond
-	// While writers are late but alive, the timeout rises, up to maxSilenceTimeout.
-	// A takeover adds load, so on an overloaded host a false one causes the next.
-	maxSilenceTimeout = 4 * time.Second
-	delayLifetime     = 10 * time.Second
-	connectTimeout    = 2 * time.Second
+	connectTimeout = 2 * time.Second
 	// A longer time between two reports is a pause of the replica itself.
 	maxTickGap = 4 * LivenessTickInterval
 )
@@ -49,8 +45,6 @@ type writerLiveness struct {
 	isConnected     bool
 	// isFenced means that the journal was sealed here while the writer ran.
 	isFenced bool
-	// delay is the longest recent silence that a message ended, at delayedAt.
-	delay, delayedAt time.Duration
 	// Until exitedUntil, a message may be one that the process sent before it ended.
 	exitedUntil time.Duration
 	lag         lagMeter
@@ -71,9 +65,6 @@ func (l *Liveness) getWriter(id cluster.JournalID) *writerLiveness {
 // RecordHeartbeat records a message of a writer.
 func (l *Liveness) RecordHeartbeat(id cluster.JournalID) {
 	writer := l.getWriter(id)
-	if silence := l.runTime - writer.lastHeartbeatAt; writer.isConnected && (silence >= writer.delay || l.runTime-writer.delayedAt > delayLifetime) {
-		writer.delay, writer.delayedAt = silence, l.runTime
-	}
 	writer.lastHeartbeatAt, writer.hasHeartbeat, writer.isConnected = l.runTime, true, true
 }
 
@@ -85,19 +76,6 @@ func (l *Liveness) GetTime(now time.Time) time.Duration {
 // MeasureRequest records the echo for this replica, or zero, and the size and the health report, or nil, of a request.
 func (l *Liveness) MeasureRequest(now time.Time, id cluster.JournalID, echo time.Duration, sizeBytes int, health *pb.NodeHealth) {
 	l.getWriter(id).lag.recordRequest(l.GetTime(now), echo, sizeBytes, health)
-}
-
-// getSilenceTimeout follows the second longest recent delay, so that one slow
-// writer does not postpone the detection of another.
-func (l *Liveness) getSilenceTimeout() time.Duration {
-	var longest, second time.Duration
-	for _, writer := range l.writers {
-		if l.runTime-writer.delayedAt <= delayLifetime {
-			longest, second = max(longest, writer.delay), max(second, min(longest, writer.delay))
-		}
-	}
-	// A writer may be silent for one heartbeat interval without being late.
-	return min(max(silenceTimeout, 3*(second-HeartbeatInterval)), maxSilenceTimeout)
 }
 
 // Disconnect records that the writer's current connection has closed.
@@ -135,7 +113,7 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 	if gap > ReplicaTimeout/2 {
 		l.graceUntil = l.runTime + connectTimeout
 	}
-	report, timeout := &pb.WatchWritersResponse{}, l.getSilenceTimeout()
+	report := &pb.WatchWritersResponse{}
 	writers := make(map[cluster.JournalID]*writerLiveness, len(open))
 	for _, id := range open {
 		writer := l.getWriter(id)
@@ -148,8 +126,8 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 		// A writer closes a slow connection itself. Its presence connection then shows that it still runs.
 		isRunning := writer.isConnected || (writer.hasHeartbeat && l.presenceCounts[id] > 0)
 		switch {
-		case writer.isFenced && silence <= timeout:
-		case isRunning && silence <= timeout && l.runTime >= writer.exitedUntil:
+		case writer.isFenced && silence <= silenceTimeout:
+		case isRunning && silence <= silenceTimeout && l.runTime >= writer.exitedUntil:
 			report.Alive = append(report.Alive, uint64(id))
 		case l.runTime >= l.graceUntil && (writer.hasHeartbeat || silence > connectTimeout):
 			report.Failed = append(report.Failed, uint64(id))

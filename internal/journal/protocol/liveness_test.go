@@ -83,38 +83,6 @@ func TestWriterThatHalfOfSixDoNotHearHasFailed(t *testing.T) {
 	}
 }
 
-func TestSilenceTimeoutRisesOnlyWhileSeveralWritersAreLate(t *testing.T) {
-	now, open := time.Unix(1, 0), []cluster.JournalID{1, 2}
-	liveness := NewLiveness(now)
-	// run lets duration pass, in which only the given writers send heartbeats.
-	run := func(duration time.Duration, heard ...cluster.JournalID) (failed []uint64) {
-		for deadline := now.Add(duration); now.Before(deadline); now = now.Add(LivenessTickInterval) {
-			for _, id := range heard {
-				liveness.RecordHeartbeat(id)
-			}
-			failed = liveness.Report(now, open).Failed
-		}
-		return failed
-	}
-	for _, test := range []struct {
-		name        string
-		healthy     []cluster.JournalID
-		recovery    time.Duration
-		failedCount int
-	}{
-		{"one writer was late", open[:1], time.Second, 2},
-		{"both were late", nil, time.Second, 0},
-		{"both were late long ago", nil, 2 * delayLifetime, 2},
-	} {
-		run(2*delayLifetime, open...)
-		run(450*time.Millisecond, test.healthy...)
-		run(test.recovery, open...)
-		if actual := len(run(700 * time.Millisecond)); actual != test.failedCount {
-			t.Errorf("%s: %d writers failed after 700 ms, expected %d", test.name, actual, test.failedCount)
-		}
-	}
-}
-
 func TestCloseOfTheLastPresenceConnectionOutweighsBufferedMessages(t *testing.T) {
 	l := newTestLiveness(t)
 	l.OpenPresence(1)

@@ -1,0 +1,107 @@
+package failure
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// replaceJournal seals a journal, and gives its range to a new journal of the same node.
+func (f *testFleet) replaceJournal(id cluster.JournalID) {
+	f.State = f.State.Clone()
+	f.addQuarantine(id, 0)
+	next := *f.State.Journals[id]
+	next.ID = cluster.JournalID(len(f.State.Journals) + 1)
+	f.State.Journals[id].State, f.State.Journals[next.ID] = cluster.Sealed, &next
+	f.transferRange(slices.IndexFunc(f.State.Ranges, func(r *cluster.Range) bool { return r.Owner == id }), next.ID)
+}
+
+// sealSuccessiveOutliers gives each node in turn a round trip of 500 ms, and all nodes typicalLag for 3 s after that.
+func sealSuccessiveOutliers(typicalLag time.Duration) (sealCounts []int) {
+	const nodeCount = 12
+	f := newTestFleet(nodeCount)
+	for round := range 2 * nodeCount {
+		sealed, _ := f.observeFor(time.Second, func(lag *pb.WriterLag, _ int, _ time.Duration) {
+			lag.Current = int64(typicalLag)
+			if f.State.Journals[cluster.JournalID(lag.Journal)].Node == cluster.JournalID(round%nodeCount+1).String() {
+				lag.Current = int64(500 * ms)
+			}
+		})
+		for _, id := range sealed {
+			f.replaceJournal(id)
+		}
+		f.observeFor(3*time.Second, delayUpTo(math.MaxUint64, typicalLag))
+		sealCounts = append(sealCounts, len(sealed))
+	}
+	return sealCounts
+}
+
+func TestBackoff(t *testing.T) {
+	t.Run("seals of outliers end under overload", func(t *testing.T) {
+		require.Equal(t, append([]int{1, 1}, make([]int, 22)...), sealSuccessiveOutliers(100*ms))
+	})
+	t.Run("successive faults of a healthy cluster are sealed", func(t *testing.T) {
+		require.Equal(t, slices.Repeat([]int{1}, 24), sealSuccessiveOutliers(2*ms))
+	})
+	for name, test := range map[string]struct {
+		takeoverCount int
+		sharedLag     time.Duration
+		expected      time.Duration
+	}{
+		"no takeover":           {0, time.Second, 0},
+		"one takeover":          {1, time.Second, 300 * ms},
+		"two takeovers":         {2, time.Second, 1500 * ms},
+		"limited by the lags":   {4, 50 * ms, 200 * ms},
+		"limited by maxBackoff": {4, 5 * time.Second, maxBackoff},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newOverloadedFleet(test.takeoverCount, test.sharedLag)
+			require.Equal(t, test.expected, f.backoff)
+		})
+	}
+	t.Run("an exit does not wait", func(t *testing.T) {
+		f := newOverloadedFleet(4, 100*ms)
+		require.Equal(t, journalIDs{1}, f.reportFailure(0))
+	})
+	t.Run("the timeout of the replicas waits", func(t *testing.T) {
+		f := newOverloadedFleet(4, 100*ms)
+		require.Empty(t, f.reportFailure(500*ms))
+		require.Equal(t, journalIDs{1}, f.reportFailure(minSharedSilence+f.backoff))
+	})
+}
+
+// newOverloadedFleet has had takeoverCount takeovers of two nodes each, and all nodes have sharedLag.
+func newOverloadedFleet(takeoverCount int, sharedLag time.Duration) *testFleet {
+	f := newTestFleet(16)
+	for index := range takeoverCount {
+		f.addQuarantine(cluster.JournalID(16-index), time.Minute)
+		f.addQuarantine(cluster.JournalID(12-index), time.Minute)
+		f.observeFor(sharedTakeoverTime, delayUpTo(16, sharedLag))
+	}
+	f.observeFor(2*time.Second, delayUpTo(16, sharedLag))
+	return f
+}
+
+// reportFailure lets all replicas report journal 1 as failed, and returns the journals to seal.
+func (f *testFleet) reportFailure(overdue time.Duration) (sealed journalIDs) {
+	for _, report := range f.Reports {
+		report.Alive = slices.DeleteFunc(report.Alive, func(id uint64) bool { return id == 1 })
+		report.Failed = []uint64{1}
+		for _, lag := range report.Lags {
+			if lag.Journal == 1 {
+				lag.Overdue, lag.Current, lag.Peak = int64(overdue), int64(overdue), int64(overdue)
+			}
+		}
+	}
+	f.Observe(f.Observation)
+	for _, failure := range f.ListFailures(nil) {
+		sealed = append(sealed, failure.Journal)
+	}
+	return sealed
+}
