@@ -125,14 +125,18 @@ func TestScenarioSaturatedHostsGetNoNodeSealed(t *testing.T) {
 	}), check)
 }
 
+// The first stall of a saturated host looks like a failure, so the limits are above zero.
 func TestScenarioSaturationCausesFewSeals(t *testing.T) {
-	for _, longestPause := range []time.Duration{250 * ms, time.Second, 3 * time.Second} {
+	for longestPause, limit := range map[time.Duration]int{time.Second: 12, 3 * time.Second: 70} {
 		t.Run(longestPause.String(), func(t *testing.T) {
 			runFleetScript(t, func(c *Cluster) {
 				c.waitUntilEveryNodeOwnsRanges()
 				start := c.Now()
 				c.pauseOwners(40*time.Second, longestPause)
-				t.Logf("%v: seals=%d stall=%v", longestPause, c.counts["sealed journals"], c.GetMaxWriteLatency(start))
+				sealCount, stall := c.counts["sealed journals"], c.GetMaxWriteLatency(start)
+				if sealCount > limit || stall > 15*time.Second {
+					c.Fail("saturated hosts have few seals and bounded stalls", "seals=%d stall=%v, expected at most %d and 15s", sealCount, stall, limit)
+				}
 			})
 		})
 	}

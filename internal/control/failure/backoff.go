@@ -6,35 +6,88 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 )
 
-// The backoff raises every tolerance while takeovers do not end the lags. On saturated hosts, each one would cause the next.
-// journal/decisions/detector-backoff.md has the measurements.
 const (
-	// After k takeovers on suspicion within backoffLifetime, the backoff is backoffUnit * (backoffFactor^k - 1), up to maxBackoff.
-	backoffUnit     = 100 * time.Millisecond
-	backoffFactor   = 4
-	maxBackoff      = 10 * time.Second
-	backoffLifetime = 2 * time.Minute
+	// After k takeovers on suspicion, the backoff is backoffUnit * (backoffFactor^k - 1), up to maxBackoff.
+	backoffUnit   = 100 * time.Millisecond
+	backoffFactor = 4
+	maxBackoff    = 4 * time.Second
+	// It is at most maxBackoffPerLag times the lag that the owners of two hosts have recently reached.
+	maxBackoffPerLag = 8
+	// It ends once that lag is below minSharedLag.
+	minSharedLag = 2 * protocol.MinLag
+	// A node that has not returned within maxReturnTime of its seal had a real fault.
+	maxReturnTime = 4 * time.Second
 	// Suspicions within one sharedTakeoverTime have one cause, such as the loss of a rack.
 	sharedTakeoverTime = 100 * time.Millisecond
 )
 
-// computeBackoff is limited by the lags that remain, so it ends with them, and a later real fault does not wait for it.
-func (d *Detector) computeBackoff() (backoff time.Duration) {
-	for range d.countRecentTakeovers() {
-		backoff = min(backoffFactor*backoff+(backoffFactor-1)*backoffUnit, maxBackoff)
-	}
-	if backoff == 0 {
-		return 0
-	}
-	return min(backoff, backoffFactor*d.findSharedLag())
+// backoff raises every tolerance while takeovers do not end the lags. On saturated hosts, each one would cause the next.
+// It ends with those lags, so a later real fault does not wait for it. journal/decisions/detector-backoff.md has the measurements.
+type backoff struct {
+	takeoverCount int
+	// sharedLag is zero or at least minSharedLag.
+	sharedLag time.Duration
+	// hostLags has the lags of the owners of each host. It outlives their seals, which would otherwise remove the evidence.
+	hostLags map[cluster.Location]*peakWindow[time.Duration]
+	// recoveredState is the last state in which no two hosts had a long lag, or nil.
+	recoveredState *cluster.State
 }
 
-func (d *Detector) countRecentTakeovers() (takeoverCount int) {
+func (b *backoff) update(now time.Time, elapsed time.Duration, state *cluster.State, nodes []*node) {
+	b.sharedLag = b.measureSharedLag(elapsed, nodes)
+	if b.sharedLag == 0 {
+		b.recoveredState = state
+	}
+	b.takeoverCount = b.countTakeovers(now, state, nodes)
+}
+
+// getDuration returns the backoff after takeoverCount takeovers.
+func (b *backoff) getDuration(takeoverCount int) (duration time.Duration) {
+	for range takeoverCount {
+		duration = min(backoffFactor*duration+(backoffFactor-1)*backoffUnit, maxBackoff, maxBackoffPerLag*b.sharedLag)
+	}
+	return duration
+}
+
+// measureSharedLag returns the second highest of the hosts' recent lags.
+func (b *backoff) measureSharedLag(elapsed time.Duration, nodes []*node) time.Duration {
+	if b.hostLags == nil {
+		b.hostLags = map[cluster.Location]*peakWindow[time.Duration]{}
+	}
+	for _, n := range nodes {
+		for measured := range pathCount {
+			if lag := n.getRecentLag(measured); n.rangeCount > 0 && lag >= minSharedLag {
+				if b.hostLags[n.domain] == nil {
+					b.hostLags[n.domain] = &peakWindow[time.Duration]{}
+				}
+				b.hostLags[n.domain].add(0, lag)
+			}
+		}
+	}
+	var highest, second time.Duration
+	for _, window := range b.hostLags {
+		window.add(elapsed, 0)
+		lag := window.getPeak()
+		highest, second = max(highest, lag), max(second, min(highest, lag))
+	}
+	maps.DeleteFunc(b.hostLags, func(_ cluster.Location, window *peakWindow[time.Duration]) bool { return window.getPeak() == 0 })
+	return second
+}
+
+// countTakeovers counts those on suspicion since the cluster last recovered, unless they have proved to be real faults.
+// One of the last recoveryTime always counts, because the first stall of a saturation precedes any shared lag.
+func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*node) (takeoverCount int) {
 	var starts []time.Time
-	for _, quarantine := range d.state.Quarantines {
-		if quarantine.IsSuspicion && d.time.Sub(quarantine.Start).Abs() < backoffLifetime {
+	for _, quarantine := range state.Quarantines {
+		if !quarantine.IsSuspicion || (b.precedesRecovery(quarantine) && now.Sub(quarantine.Start).Abs() >= recoveryTime) {
+			continue
+		}
+		deadline := quarantine.Start.Add(maxReturnTime)
+		hasReturned := func(n *node) bool { return n.journal.Node == quarantine.Node && n.openedAt.Before(deadline) }
+		if now.Before(deadline) || slices.ContainsFunc(nodes, hasReturned) {
 			starts = append(starts, quarantine.Start)
 		}
 	}
@@ -48,34 +101,16 @@ func (d *Detector) countRecentTakeovers() (takeoverCount int) {
 	return takeoverCount
 }
 
-// findSharedLag returns the recent lag that the owners of two hosts have reached.
-func (d *Detector) findSharedLag() time.Duration {
-	hostLags := map[cluster.Location]time.Duration{}
-	for _, n := range d.nodes {
-		if n.rangeCount > 0 {
-			hostLags[n.domain] = max(hostLags[n.domain], n.getPastLag())
-		}
+// precedesRecovery compares no times of different coordinators.
+func (b *backoff) precedesRecovery(quarantine *cluster.Quarantine) bool {
+	if b.recoveredState == nil {
+		return false
 	}
-	lags := slices.Sorted(maps.Values(hostLags))
-	if len(lags) < 2 {
-		return 0
-	}
-	return lags[len(lags)-2]
+	earlier := b.recoveredState.Quarantines[quarantine.Node]
+	return earlier != nil && earlier.Start.Equal(quarantine.Start)
 }
 
-// getPastLag omits the start of a running stall, which would otherwise postpone its own detection.
-func (n *node) getPastLag() (lag time.Duration) {
-	for measured := range pathCount {
-		if n.getRecentLag(measured) > baseTolerances[measured] {
-			lag = max(lag, n.peaks[measured].getEarlierPeak())
-		} else {
-			lag = max(lag, n.peaks[measured].getPeak())
-		}
-	}
-	return lag
-}
-
-// isWithinBackoff reports whether the replicas' timeout for a silent node has not yet been exceeded by the backoff.
-func (d *Detector) isWithinBackoff(n *node) bool {
-	return !n.hasExited && n.overdue < minSharedSilence+d.backoff
+// postponesTimeout reports whether n is silent, but has not exceeded the replicas' timeout by the backoff.
+func (b *backoff) postponesTimeout(n *node) bool {
+	return !n.hasExited && n.overdue < minSharedSilence+b.getDuration(b.takeoverCount)
 }

@@ -44,7 +44,7 @@ func sealSuccessiveOutliers(typicalLag time.Duration) (sealCounts []int) {
 
 func TestBackoff(t *testing.T) {
 	t.Run("seals of outliers end under overload", func(t *testing.T) {
-		require.Equal(t, append([]int{1, 1}, make([]int, 22)...), sealSuccessiveOutliers(100*ms))
+		require.Equal(t, append([]int{1}, make([]int, 23)...), sealSuccessiveOutliers(50*ms))
 	})
 	t.Run("successive faults of a healthy cluster are sealed", func(t *testing.T) {
 		require.Equal(t, slices.Repeat([]int{1}, 24), sealSuccessiveOutliers(2*ms))
@@ -57,14 +57,22 @@ func TestBackoff(t *testing.T) {
 		"no takeover":           {0, time.Second, 0},
 		"one takeover":          {1, time.Second, 300 * ms},
 		"two takeovers":         {2, time.Second, 1500 * ms},
-		"limited by the lags":   {4, 50 * ms, 200 * ms},
+		"limited by the lags":   {4, 100 * ms, 800 * ms},
+		"short lags":            {4, 40 * ms, 0},
 		"limited by maxBackoff": {4, 5 * time.Second, maxBackoff},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newOverloadedFleet(test.takeoverCount, test.sharedLag)
-			require.Equal(t, test.expected, f.backoff)
+			require.Equal(t, test.expected, f.getBackoff())
 		})
 	}
+	t.Run("real faults do not count", func(t *testing.T) {
+		f := newOverloadedFleet(1, 100*ms)
+		f.State = f.State.Clone()
+		f.State.Journals[12].State, f.State.Journals[16].State = cluster.Sealed, cluster.Sealed
+		f.observeFor(maxReturnTime, delayUpTo(16, 100*ms))
+		require.Zero(t, f.getBackoff())
+	})
 	t.Run("an exit does not wait", func(t *testing.T) {
 		f := newOverloadedFleet(4, 100*ms)
 		require.Equal(t, journalIDs{1}, f.reportFailure(0))
@@ -72,14 +80,16 @@ func TestBackoff(t *testing.T) {
 	t.Run("the timeout of the replicas waits", func(t *testing.T) {
 		f := newOverloadedFleet(4, 100*ms)
 		require.Empty(t, f.reportFailure(500*ms))
-		require.Equal(t, journalIDs{1}, f.reportFailure(minSharedSilence+f.backoff))
+		require.Equal(t, journalIDs{1}, f.reportFailure(minSharedSilence+f.getBackoff()))
 	})
 }
 
 // newOverloadedFleet has had takeoverCount takeovers of two nodes each, and all nodes have sharedLag.
 func newOverloadedFleet(takeoverCount int, sharedLag time.Duration) *testFleet {
 	f := newTestFleet(16)
+	f.observeFor(sharedTakeoverTime, delayUpTo(16, sharedLag))
 	for index := range takeoverCount {
+		f.State = f.State.Clone()
 		f.addQuarantine(cluster.JournalID(16-index), time.Minute)
 		f.addQuarantine(cluster.JournalID(12-index), time.Minute)
 		f.observeFor(sharedTakeoverTime, delayUpTo(16, sharedLag))
@@ -105,3 +115,5 @@ func (f *testFleet) reportFailure(overdue time.Duration) (sealed journalIDs) {
 	}
 	return sealed
 }
+
+func (f *testFleet) getBackoff() time.Duration { return f.backoff.getDuration(f.backoff.takeoverCount) }

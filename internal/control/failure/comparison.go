@@ -51,8 +51,9 @@ type verdict struct {
 	// ones. It is 1 once a stall has exceeded the tolerance by the cost of a takeover.
 	delay    float64
 	isSilent bool
-	// backoff is the lowest value that the Detector's has had since the node became late.
-	backoff time.Duration
+	// takeoverCount is that of the Detector's backoff, without the takeovers since the node became late. backoff is its result.
+	takeoverCount int
+	backoff       time.Duration
 	// healthyTime is the time since the node was last late, or since its journal was first observed.
 	healthyTime time.Duration
 	wasLate     bool
@@ -102,7 +103,7 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 		for measured := range pathCount {
 			n.tolerances[measured] = baseTolerances[measured] + margins[measured] + allowance
 		}
-		n.accumulateDelay(elapsed, d.backoff, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained())))
+		n.accumulateDelay(elapsed, &d.backoff, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained())))
 		n.isSilent = n.overdue >= maxOverdue+typicalLag+allowance+n.backoff
 	}
 }
@@ -144,18 +145,19 @@ func (n *node) getRecentLag(measured path) time.Duration {
 	return n.lags[measured]
 }
 
-func (n *node) accumulateDelay(elapsed, backoff, cost time.Duration) {
+func (n *node) accumulateDelay(elapsed time.Duration, backoff *backoff, cost time.Duration) {
 	n.excess = 0
 	for measured := range pathCount {
 		n.excess = max(n.excess, n.getRecentLag(measured)-n.tolerances[measured])
 	}
 	n.healthyTime += elapsed
+	takeoverCount := backoff.takeoverCount
 	if n.excess > 0 {
 		n.healthyTime, n.wasLate = 0, true
-		backoff = min(backoff, n.backoff) // A later takeover has not caused this lag.
+		takeoverCount = min(takeoverCount, n.takeoverCount) // A later takeover has not caused this lag.
 	}
-	n.backoff = backoff
-	relativeExcess := max(n.excess-backoff, 0).Seconds() / cost.Seconds()
+	n.takeoverCount, n.backoff = takeoverCount, backoff.getDuration(takeoverCount)
+	relativeExcess := max(n.excess-n.backoff, 0).Seconds() / cost.Seconds()
 	n.delay *= 1 - elapsed.Seconds()/delayLifetime.Seconds()
 	n.delay += 3 * relativeExcess * relativeExcess * elapsed.Seconds() / cost.Seconds()
 	if n.rangeCount == 0 {

@@ -39,7 +39,7 @@ type Detector struct {
 	unusable      map[cluster.JournalID]bool
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
-	backoff        time.Duration
+	backoff        backoff
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -66,7 +66,7 @@ func (d *Detector) Observe(observation Observation) {
 			n.peaks[measured].add(elapsed, n.getRecentLag(measured))
 		}
 	}
-	d.backoff = d.computeBackoff()
+	d.backoff.update(d.time, elapsed, d.state, d.nodes)
 	var clusterLags typicalLags
 	if len(d.nodes) > 0 {
 		clusterLags.measurePaths(d.nodes, peerPath, configStorePath)
@@ -89,7 +89,7 @@ func (d *Detector) applyState(state *cluster.State) {
 	for _, journal := range state.ListOpenJournals() {
 		n := previousNodes[journal.ID]
 		if n == nil {
-			n = &node{quorum: cluster.IntersectingQuorum(len(state.ListVoters(journal))), site: journal.Location.GetSite()}
+			n = &node{quorum: cluster.IntersectingQuorum(len(state.ListVoters(journal))), site: journal.Location.GetSite(), openedAt: d.time}
 		}
 		n.journal, n.domain = journal, getDomain(journal)
 		d.nodes = append(d.nodes, n)
@@ -154,7 +154,7 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		switch {
 		case d.sharesSilence(n):
-		case d.statuses[id] == protocol.Failed && !d.isWithinBackoff(n):
+		case d.statuses[id] == protocol.Failed && !d.backoff.postponesTimeout(n):
 			const reason = "it exited, or sends nothing to a majority of its journal group"
 			failures = append(failures, cluster.Failure{Journal: id, Reason: reason, IsSuspicion: !n.hasExited})
 		case reasons[id] != "" && n.rangeCount > 0 && maySealSuspects:

@@ -39,6 +39,8 @@ type node struct {
 	// quorum is the number of replicas of which every commit needs one.
 	quorum     int
 	rangeCount int
+	// openedAt is the first observation of the journal.
+	openedAt time.Time
 	// aliveTime is the time for which a majority of the replicas has received from the node without interruption.
 	aliveTime time.Duration
 	// hasExited means that the replicas reported its failure before their timeout.

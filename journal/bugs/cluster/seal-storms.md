@@ -14,6 +14,8 @@ So the budget is renewed when the owners have no lag, which shows that the earli
 **Cost.** Once the budget is used, the takeover of a slow node waits for 10 s. That of a node which has exited, or is silent to its replicas, does not.
 Those seals have no bound, so a host that withholds all CPU time from a node for 0.5 to 4 s still gets it sealed.
 
+A [backoff](../../decisions/detector-backoff.md) has since replaced the budget and its unit tests.
+
 **Tests.** `internal/control/failure/seal_storm_test.go`, and `TestScenarioSealsEndWhileEveryOwnerIsLate`, which now allows 6 seals instead of 36, and none in its last 20 s.
 
 **Open.** A delay that all owners share still gets some sealed: `TestScenarioSaturatedHostsGetNoNodeSealed` is an expected failure. In eight simulated runs of 60 s, every owner

@@ -1,0 +1,58 @@
+# Placement knows the sites, and weighs ranges by load
+
+**Problem.** With round trips of 6, 36 and 40 ms, each write had streams in the far site, and its median was 115 ms on separate machines. Nodes that were 60 ms away were always late,
+and silently got no ranges. With placement keys most ranges are empty, but each weighed as much as the mean load, and no rate was known for 70 s.
+
+## Lateness
+
+The normal round trip belongs to a pair of sites. One for each node and replica was rejected without being built: a host whose link is slow from its start would be its own reference.
+The coordinators subtract it from what the replicas already report, so no message changed, and nodes of release 0.4.0 benefit too.
+
+The replicas treated every lag of 50 ms as urgent, and would then report every 10 ms instead of every 100 ms. They now subtract the normal round trip as well.
+
+## Standbys
+
+At most one site is a standby, and none while a site is lost. So no node carries more than it would after the loss of a site, for which the cluster is sized anyway.
+The simulation has 12 nodes, six replicas, and producers 4 ms from the first site:
+
+| Round trips, ms | Sites with ranges | Median write |
+| --- | --- | --- |
+| 6, 36, 40 | The two near ones | Under 25 ms |
+| 2, 80, 80 | The two near ones | Under 25 ms |
+| 6, 80, 80, with a witness | Both | Under 25 ms |
+| 80, 80, 80 | All | 185 ms |
+
+The distance to the producers is not measured. It matters only if the sites are about equally far apart, as in the last row, where one site alone would need 84 ms.
+
+## The timeline of a lost site
+
+One simulated run with round trips of 6, 36 and 40 ms. Its etcd has no leader, so an election would add to the second row.
+
+| Term | ms |
+| --- | --- |
+| Detection of the silence | 130 |
+| A read that proves etcd's quorum, and the seal | 83 |
+| The commit of the transfer | 45 |
+| Routes, resent writes and their commits, up to the longest write | 218 |
+
+Everything after the detection is round trips of 40 ms. The read could overlap the detection, which would save one of them. That was not built.
+
+## Weights
+
+An empty range weighs a 256th of 10,000 points/s. With exactly zero, an idle cluster needs a second mode that balances counts, and a load near the limit between both modes would oscillate.
+
+A range that outweighs the mean is left out of it, with one node. Otherwise the other nodes could never reach the mean, and every change of a rate would move ranges.
+A unit test has 1,000 keys of 600 to 307,200 points/s on 32 nodes. The busiest node had 1.65 times the mean before rebalancing.
+
+| Further key | Busiest node afterwards, without that key | Moves |
+| --- | --- | --- |
+| None | 1.03 times the mean | 28 |
+| 1.2 M points/s | 1.07 | 29 |
+| 20 M points/s | 1.07 | 281, most of them empty ranges that leave its node |
+
+Noise of 5% in the rates then moved nothing. The cost of the early rate is that a backfill into idle ranges can now move ranges after 4 s.
+
+## Handoffs
+
+Each handoff waited up to 500 ms for the end of congestion, which gave 76 ranges a second on 256 nodes. A plan now has eight such waits, whatever its size.
+The effect on 256 nodes has not been measured. The plan for 32 nodes that join 256 takes 0.2 s to compute.
