@@ -37,6 +37,10 @@ One simulated run with round trips of 6, 36 and 40 ms. Its etcd has no leader, s
 
 Everything after the detection is round trips of 40 ms. The read could overlap the detection, which would save one of them. That was not built.
 
+Two runs of `fleet-sites` on four busy cores missed the target of 600 ms. At a tenth of the load, the lost site had etcd's leader: the election took 721 ms, the takeover 1,062 ms, and the stall 1,240 ms.
+At a twentieth, and beside a simulation, there was no election, the takeover took 829 ms, and the stall 1,814 ms. The cause of that last second is unknown.
+Two suspects in the election are untested: each follower dials the others only once it suspects the leader, and campaigns are 50 ms apart, which is less than one needs across sites.
+
 ## Weights
 
 An empty range weighs a 256th of 10,000 points/s. With exactly zero, an idle cluster needs a second mode that balances counts, and a load near the limit between both modes would oscillate.
