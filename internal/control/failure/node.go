@@ -171,8 +171,5 @@ func (w *peakWindow[Value]) add(elapsed time.Duration, value Value) {
 
 func (w *peakWindow[Value]) getPeak() Value { return slices.Max(w.peaks[:]) }
 
-// getEarlierPeak omits at least the last peakInterval, so that a new stall is not its own reference.
-func (w *peakWindow[Value]) getEarlierPeak() Value { return slices.Max(w.peaks[2:]) }
-
 // getSustained returns the value that every completed interval has reached, which one burst does not raise.
 func (w *peakWindow[Value]) getSustained() Value { return slices.Min(w.peaks[1:]) }
