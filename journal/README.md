@@ -10,6 +10,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Takeover: no election, no lease, and no replay before writes](decisions/takeover.md)
 - [Noticing an exit before the kernel has unmapped the process](decisions/exit-detection.md)
 - [One failure detector](decisions/failure-detection.md)
+- [A backoff replaces the seal budget](decisions/detector-backoff.md)
+- [Placement knows the sites, and weighs ranges by load](decisions/sites-and-load-in-placement.md)
 - [Finding a machine that is slow but alive](decisions/degraded-machines.md)
 - [Losing a third of the nodes, and getting them back](decisions/large-takeovers.md)
 - [Queries read pending slices, and the replay is paced](decisions/reads-during-replay.md)
