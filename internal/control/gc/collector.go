@@ -156,8 +156,7 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 		}
 		c.hasClaimed = true
 	}
-	// Until then, replicas free a flush that has no checkpoint. After a rollback of the config store, its objects would be its only copy.
-	if !c.cluster.Snapshot().Permits(cluster.FormatVersion5) {
+	if !permitsCollection(c.cluster.Snapshot()) {
 		return false, nil
 	}
 	// Candidates are discovered before the view is read, as the view requires.
@@ -176,6 +175,9 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 		return v.state, nil
 	}); err != nil {
 		return false, err
+	}
+	if !permitsCollection(v.state) { // The mirror has missed a rollback past the finalization.
+		return false, nil
 	}
 	if err := c.snapshots.Update(ctx, c.objects, v.state); errors.Is(err, snapshot.ErrCreating) {
 		return false, nil
@@ -201,6 +203,10 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 	relocations := c.updateCandidates(v, selected, findings, now)
 	return hasMore, errors.Join(c.deleteFinishedHints(ctx), c.requestRelocations(ctx, v, relocations))
 }
+
+// permitsCollection is false while replicas free flushes that have no checkpoint. After a rollback
+// of the config store, the objects of such a flush would be its only copy.
+func permitsCollection(state *cluster.State) bool { return state.Permits(cluster.FormatVersion5) }
 
 // ReadSavedState returns a current state that can justify a deletion: Config.BeforeDelete has
 // accepted it, and collection is not suspended. It may run concurrently with a cycle.

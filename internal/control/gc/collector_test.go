@@ -141,6 +141,14 @@ func TestSweepDeletesAnOrphanWithoutHintsAndKeepsForeignObjects(t *testing.T) {
 	}
 }
 
+// staleMirror is a Cluster whose Snapshot is not of the history that ReadState returns.
+type staleMirror struct {
+	Cluster
+	state *cluster.State
+}
+
+func (m staleMirror) Snapshot() *cluster.State { return m.state }
+
 // At format version 4, the objects of a flush that a rollback of the config store has lost can be its only copy.
 func TestCollectionWaitsForTheFinalization(t *testing.T) {
 	s := newQuietSimulation(t)
@@ -152,6 +160,14 @@ func TestCollectionWaitsForTheFinalization(t *testing.T) {
 	if actual := s.listObjects(""); len(actual) == 0 || !slices.Equal(actual, expected) {
 		t.Fatalf("objects are %v, expected %v", actual, expected)
 	}
+	mirror := s.state.Clone()
+	mirror.FormatVersion = cluster.FormatVersion5
+	collector.cluster = staleMirror{s, mirror}
+	s.runCycle(collector)
+	if actual := s.listObjects(""); !slices.Equal(actual, expected) {
+		t.Fatalf("objects are %v after a rollback that the mirror has missed, expected %v", actual, expected)
+	}
+	collector.cluster = s
 	s.advanceRevision()
 	s.state.FormatVersion = cluster.FormatVersion5
 	s.runCycle(collector)
