@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/test/simulation/network"
@@ -58,18 +59,17 @@ func (c *Cluster) waitUntilRefused(earlier *cluster.State) (isRefused bool) {
 // loseFlushesWithoutCheckpoint rolls etcd back past flushes that no checkpoint in the object store has. It then does what a garbage
 // collector does that misses the rollback: if the chain accepts its state, it deletes the objects of those flushes.
 func (c *Cluster) loseFlushesWithoutCheckpoint() (isRolledBack bool) {
-	// With a second store, the chain would continue in that.
-	if c.Settings.Sites.HasSecondStore || c.checker.readChainHead() == nil || !c.GetState().Permits(cluster.FormatVersion5) {
+	if c.checker.readChainHead() == nil || !c.GetState().Permits(cluster.FormatVersion5) {
 		return false
 	}
-	c.Bucket.RefusedPrefix = checkpoint.Prefix
+	c.setRefusedPrefix(checkpoint.Prefix)
 	earlier, earlierObjects := c.GetState(), c.Bucket.ListObjects("")
 	c.Sleep(min(2*c.Settings.Node.FlushInterval, rollbackTimeout))
 	isRolledBack = c.waitUntilRefused(earlier)
 	var lostNames []string
 	for _, root := range c.GetState().ListRoots() {
 		for _, name := range tree.ListRootObjects(root) {
-			if !slices.ContainsFunc(earlierObjects, func(info objectstore.ObjectInfo) bool { return info.Name == name }) {
+			if name != "" && !slices.ContainsFunc(earlierObjects, func(info objectstore.ObjectInfo) bool { return info.Name == name }) {
 				lostNames = append(lostNames, name)
 			}
 		}
@@ -77,11 +77,11 @@ func (c *Cluster) loseFlushesWithoutCheckpoint() (isRolledBack bool) {
 	if isRolledBack {
 		c.rollBackConfigStore(earlier)
 	}
-	if c.Bucket.RefusedPrefix = ""; !isRolledBack {
+	if c.setRefusedPrefix(""); !isRolledBack {
 		return false
 	}
 	collect := func(ctx context.Context, endpoint *network.Endpoint) error {
-		store, objects := c.openConfigStore(endpoint), c.OperatorHost.objectRoute.Connect(endpoint.Process, c.Bucket)
+		store := c.openConfigStore(endpoint)
 		if err := store.Load(ctx); err != nil {
 			return err
 		}
@@ -89,14 +89,26 @@ func (c *Cluster) loseFlushesWithoutCheckpoint() (isRolledBack bool) {
 		if err != nil || !slices.EqualFunc(state.ListRoots(), earlier.ListRoots(), bytes.Equal) {
 			return err
 		}
-		if err := checkpoint.NewChain(endpoint.Process.GetScheduler(), objects).Save(ctx, state); err != nil {
+		objects := storeset.New(endpoint.Process.GetScheduler(), store, "", c.connectStores(c.OperatorHost, endpoint, c.Bucket)...)
+		if err := objects.SelectFirst(ctx, nil); err != nil {
+			return err
+		}
+		if err := objects.SaveCheckpoint(ctx, state); err != nil {
 			return err
 		}
 		c.counts[countLostObjects] += len(lostNames)
-		return objects.Delete(ctx, lostNames)
+		return objects.GetCollectorView().Delete(ctx, lostNames)
 	}
 	_ = c.runCommand("collect", commandTimeout, collect) // Other faults can prevent it.
 	return true
+}
+
+// setRefusedPrefix sets remotestore.Bucket.RefusedPrefix in every object store.
+func (c *Cluster) setRefusedPrefix(prefix string) {
+	c.Bucket.RefusedPrefix = prefix
+	for _, store := range c.SiteStores {
+		store.RefusedPrefix = prefix
+	}
 }
 
 // isRefusedByAllReplicas reports whether the checkpoint of each replica contradicts state at any revision.

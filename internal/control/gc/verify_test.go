@@ -48,6 +48,12 @@ func TestDamagedObjectHeader(t *testing.T) {
 	c.waitUntilCompact(4 * runPoints)
 	c.invertBit("*/*-0", 0)
 	c.requireOutput("repaired 1 missing or damaged objects", "verify")
+	c.changeLargestObject("*/*-0", func(data []byte) {
+		index, err := treeformat.ParseObjectHeader("", data[:treeformat.ObjectHeaderBytes])
+		require.NoError(t, err)
+		data[index.GetEnd()-1] ^= 1
+	})
+	c.requireOutput("repaired 1 missing or damaged objects", "verify")
 	output, err := c.runCommand("verify")
 	require.NoError(t, err, output)
 	require.NotContains(t, output, "repaired")
