@@ -159,6 +159,17 @@ func TestScenarioTwoStores(t *testing.T) {
 		c.WaitUntilServing()
 		waitForFrees(c)
 	})
+	runWithTwoStores(t, "a join keeps an object that is truncated in the other store", func(c *Cluster, failing, other *SiteStore) {
+		ctx, expected := context.Background(), objectstore.ObjectInfo{Name: "salvage/points", Size: 4}
+		c.requireNoError(failing.Objects.Put(ctx, expected.Name, make([]byte, expected.Size)))
+		c.requireNoError(other.Objects.Put(ctx, expected.Name, make([]byte, 1)))
+		c.InterruptStore(failing, 3*time.Second, false, c.Hosts...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		c.WaitForStore(failing, cluster.StoreSynchronized)
+		if actual := failing.ListObjects(expected.Name); len(actual) != 1 || actual[0].Size != expected.Size {
+			c.Fail("a join destroys no intact copy", "objects are %v, expected %v", actual, expected)
+		}
+	})
 	runWithTwoStores(t, "a restore from a store that had left reports the loss", func(c *Cluster, failing, other *SiteStore) {
 		c.InterruptStore(failing, outage, false, listNodeHosts(c)...)
 		c.WaitForStore(failing, cluster.StoreAbsent)
@@ -169,6 +180,14 @@ func TestScenarioTwoStores(t *testing.T) {
 		requireRefusedRestore(c, "the object store lacks the last flushes")
 		c.Sleep(2 * time.Second)
 		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+	})
+	runWithTwoStores(t, "a rollback of etcd past flushes without a checkpoint loses nothing", func(c *Cluster, _, _ *SiteStore) {
+		c.isRestoring = true
+		if !c.loseFlushesWithoutCheckpoint() || c.counts[countLostObjects] == 0 {
+			c.Fail(checkProgress, "no object of a rolled-back flush was deleted")
+		}
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+		c.isRestoring = false
 	})
 	runWithTwoStores(t, "a rollback of etcd past an exclusion loses nothing", func(c *Cluster, failing, other *SiteStore) {
 		earlier := c.GetState()

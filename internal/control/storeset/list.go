@@ -31,7 +31,8 @@ func (s *Set) List(ctx context.Context, prefix string) iter.Seq2[objectstore.Obj
 	}
 }
 
-// listUnion takes each size from the nearest store, from which its object will be read.
+// listUnion takes each size from the nearest store, from which its object will be read. An immutable object has its
+// largest size, so that the read of a truncated copy fails and continues in another store.
 func (s *Set) listUnion(ctx context.Context, prefix string) (union []objectstore.ObjectInfo, err error) {
 	var listings sync.Map // By the member.
 	list := func(ctx context.Context, member *Member) error {
@@ -51,13 +52,15 @@ func (s *Set) listUnion(ctx context.Context, prefix string) (union []objectstore
 	if err := s.CallEach(ctx, stores, list); err != nil {
 		return nil, err
 	}
-	isListed := map[string]bool{}
+	indexByName := map[string]int{}
 	for _, member := range s.orderByDistance(ctx, stores) {
 		listing, _ := listings.Load(member)
 		infos, _ := listing.([]objectstore.ObjectInfo) // A store that has left can have none.
 		for _, info := range infos {
-			if !isListed[info.Name] {
-				isListed[info.Name], union = true, append(union, info)
+			if index, isListed := indexByName[info.Name]; !isListed {
+				indexByName[info.Name], union = len(union), append(union, info)
+			} else if info.Size > union[index].Size && immutablePattern.MatchString(info.Name) {
+				union[index] = info
 			}
 		}
 	}

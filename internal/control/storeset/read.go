@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ const unsynchronizedReadTimeout = 2 * time.Second
 var (
 	flushObjectPattern = regexp.MustCompile(`^[0-9a-f]{16}/`)
 	// immutablePattern matches the objects that are never replaced, so that a copy in any store is current.
-	immutablePattern = regexp.MustCompile(`^(?:[0-9a-f]{16}|snapshots|audit|successions)/`)
+	immutablePattern = regexp.MustCompile(`^(?:[0-9a-f]{16}/|snapshots/|` + strings.Join(UnreferencedPrefixes, "|") + `)`)
 
 	errDamaged = errors.New("the bytes fail their check")
 )

@@ -188,6 +188,27 @@ func TestRead(t *testing.T) {
 		require.EqualValues(t, 2, repairedCount)
 		require.Equal(t, "abcd abcd", f.getContent(f.near, objectName)+" "+f.getContent(f.far, objectName))
 	})
+	runWithStores(t, "of a listed object passes over a truncated copy", func(t *testing.T, f *fixture) {
+		f.replaceObject(f.near, "a")
+		data, err := objectstore.ReadWhole(t.Context(), f, objectName)
+		require.NoError(t, err)
+		require.Equal(t, "abcd", string(data))
+	})
+	runWithStores(t, "of a verification repairs the unreferenced objects", func(t *testing.T, f *fixture) {
+		names := []string{"salvage/missing", "successions/truncated", "audit/damaged"}
+		for _, name := range names {
+			require.NoError(t, f.Put(t.Context(), name, []byte("abcd")))
+		}
+		require.NoError(t, errors.Join(f.far.Delete(t.Context(), names[:1]), f.near.Put(t.Context(), names[1], nil), f.far.Put(t.Context(), names[2], []byte("abXd"))))
+		repairedCount, err := f.VerifyEach(t.Context(), func(ctx context.Context) error {
+			return f.RepairUnreferenced(ctx, func(_ string, data []byte) bool { return string(data) != "abXd" })
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, len(names), repairedCount)
+		for _, name := range names {
+			require.Equal(t, "abcd abcd", f.getContent(f.near, name)+" "+f.getContent(f.far, name), name)
+		}
+	})
 	runWithStores(t, "reports no damage while another store is down", func(t *testing.T, f *fixture) {
 		f.far.isDown.Store(true)
 		f.replaceObject(f.near, "XXXX")

@@ -17,7 +17,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
-	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeset"
@@ -43,7 +42,7 @@ const (
 
 // Neither a root nor a snapshot reaches the objects with these prefixes. Hints are not copied, because the collector lists them in all stores.
 var (
-	immutablePrefixes = []string{"audit/", "salvage/", checkpoint.SuccessionPrefix, storeset.MissedPrefix}
+	immutablePrefixes = append([]string{storeset.MissedPrefix}, storeset.UnreferencedPrefixes...)
 	mutablePrefixes   = []string{"clusters/", "expiry-clock", "registered-nodes", "unreported-loss"}
 )
 
@@ -259,20 +258,24 @@ func (c *copier) copyObjects(ctx context.Context, names []string) error {
 }
 
 // copyPrefix copies the objects with prefix that the destination lacks, and all of them if they can have been replaced.
+// It keeps a longer copy of an immutable object, which can be the only intact one.
 func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 	infos, err := objectstore.ListAll(ctx, c.Stores, prefix)
 	if err != nil {
 		return err
 	}
-	isPresent := map[objectstore.ObjectInfo]bool{}
+	sizeByName := map[string]int64{}
 	for info, err := range c.destination.List(ctx, prefix) {
 		if err != nil {
 			return err
 		}
-		isPresent[info] = !slices.Contains(mutablePrefixes, prefix)
+		if !slices.Contains(mutablePrefixes, prefix) {
+			sizeByName[info.Name] = info.Size
+		}
 	}
 	infos = slices.DeleteFunc(infos, func(info objectstore.ObjectInfo) bool {
-		return isPresent[info] || strings.Contains(info.Name, vfs.TemporarySuffix)
+		size, isPresent := sizeByName[info.Name]
+		return (isPresent && size >= info.Size) || strings.Contains(info.Name, vfs.TemporarySuffix)
 	})
 	return c.Scheduler.ForEach(ctx, len(infos), maxConcurrentCopies, func(ctx context.Context, index int) error {
 		return c.copyObject(ctx, infos[index].Name, func() ([]byte, error) { return objectstore.ReadListed(ctx, c.Stores, infos[index]) })

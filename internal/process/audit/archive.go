@@ -27,12 +27,17 @@ var objectNamePattern = regexp.MustCompile(`^audit/\w+/(\d{19})-(\d{19})-([0-9a-
 type object struct {
 	objectstore.ObjectInfo
 	lastTime int64
-	digest   string
 }
 
 func compareTimes(a, b series.AuditEntry) int { return cmp.Compare(a.Time, b.Time) }
 
 func computeDigest(content []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(content)) }
+
+// IsIntact reports false if name is an object of the audit log, and content does not have the digest in name.
+func IsIntact(name string, content []byte) bool {
+	fields := objectNamePattern.FindStringSubmatch(name)
+	return fields == nil || computeDigest(content) == fields[3]
+}
 
 // storeEntries writes one object for each action. Their names depend only on entries, so it is idempotent.
 func storeEntries(ctx context.Context, objects objectstore.Store, entries []series.AuditEntry) error {
@@ -72,7 +77,7 @@ func listObjects(ctx context.Context, objects objectstore.Store, filter series.A
 		firstTime, _ := strconv.ParseInt(fields[1], 10, 64)
 		lastTime, _ := strconv.ParseInt(fields[2], 10, 64)
 		if lastTime >= interval.Start && firstTime < interval.End {
-			found = append(found, object{info, lastTime, fields[3]})
+			found = append(found, object{info, lastTime})
 		}
 	}
 	slices.SortFunc(found, func(a, b object) int { return cmp.Compare(b.lastTime, a.lastTime) })
@@ -82,13 +87,13 @@ func listObjects(ctx context.Context, objects objectstore.Store, filter series.A
 func (o object) readMatches(ctx context.Context, objects objectstore.Store, filter series.AuditFilter) ([]series.AuditEntry, error) {
 	var content []byte
 	var err error
-	checked := objectstore.WithCheck(ctx, func(content []byte) bool { return computeDigest(content) == o.digest })
+	checked := objectstore.WithCheck(ctx, func(content []byte) bool { return IsIntact(o.Name, content) })
 	admission.WaitForIO(ctx, func() { content, err = objects.ReadAt(checked, o.Name, 0, int(o.Size)) })
 	if err != nil {
 		return nil, err
 	}
 	var entries []series.AuditEntry
-	if computeDigest(content) != o.digest || json.Unmarshal(content, &entries) != nil {
+	if !IsIntact(o.Name, content) || json.Unmarshal(content, &entries) != nil {
 		return nil, series.Errorf(series.CodeDataLoss, "object %q of the audit log is damaged", o.Name)
 	}
 	return slices.DeleteFunc(entries, func(entry series.AuditEntry) bool { return !filter.Matches(entry) }), nil

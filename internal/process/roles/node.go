@@ -23,6 +23,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/internal/process/audit"
 	"github.com/phasordb/phasordb/internal/process/server"
 	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/internal/server/node"
@@ -47,10 +48,11 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) node.TreeStore {
 			return tree.NewStore(objects, cacheBytes)
 		},
-		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
-		OpenBackupStore:  backends.Open,
-		EncodeParquet:    table.EncodeParquet,
-		FinishRequests:   env.FinishRequests,
+		NewPresenceCheck:    func(objects objectstore.Store) storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		OpenBackupStore:     backends.Open,
+		EncodeParquet:       table.EncodeParquet,
+		IsAuditObjectIntact: audit.IsIntact,
+		FinishRequests:      env.FinishRequests,
 	}, config)
 	if err != nil {
 		return err

@@ -68,6 +68,8 @@ type Dependencies struct {
 	OpenBackupStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
 	// EncodeParquet is table.EncodeParquet.
 	EncodeParquet func(context.Context, series.Stream, series.Points) ([]byte, error)
+	// IsAuditObjectIntact is audit.IsIntact.
+	IsAuditObjectIntact func(name string, content []byte) bool
 }
 
 // Service implements the administrative calls of peer.Node, and pbconnect.TicketServiceHandler. It is safe for concurrent use.
@@ -82,6 +84,8 @@ type Service struct {
 	getOwner       func() (Owner, error)
 	saveCheckpoint func(context.Context, *cluster.State) error
 
+	isAuditObjectIntact func(name string, content []byte) bool
+
 	salvage     salvage.Storage
 	snapshots   *snapshot.Service
 	backups     *databackup.Service
@@ -93,7 +97,7 @@ func NewService(dependencies Dependencies, newMaintenance func(*snapshot.Service
 	s := &Service{
 		scheduler: dependencies.Scheduler, network: dependencies.Network, configStore: dependencies.ConfigStore,
 		objects: dependencies.Objects, trees: dependencies.Trees, pins: dependencies.Pins, address: dependencies.Address,
-		getOwner: dependencies.GetOwner, saveCheckpoint: dependencies.SaveCheckpoint,
+		getOwner: dependencies.GetOwner, saveCheckpoint: dependencies.SaveCheckpoint, isAuditObjectIntact: dependencies.IsAuditObjectIntact,
 	}
 	s.salvage = salvage.Storage{
 		Scheduler: s.scheduler, Objects: s.objects, VisitObjectIndexes: s.trees.VisitObjectIndexes, EncodeParquet: dependencies.EncodeParquet,

@@ -108,6 +108,11 @@ func (s *Service) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequ
 }
 
 func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
+	if request.ChecksIndexes {
+		if err := s.objects.RepairUnreferenced(ctx, s.isAuditObjectIntact); err != nil {
+			return nil, err
+		}
+	}
 	response := new(pb.MeasureStoreResponse)
 	var unchecked []string
 	checkIndexes := func() error {

@@ -118,6 +118,8 @@ type Dependencies struct {
 	OpenBackupStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
 	// EncodeParquet is table.EncodeParquet.
 	EncodeParquet func(context.Context, series.Stream, series.Points) ([]byte, error)
+	// IsAuditObjectIntact is audit.IsIntact.
+	IsAuditObjectIntact func(name string, content []byte) bool
 	// FinishRequests, if set, is called after the drain at the end of Run, with its context.
 	// The ranges that no other node took are served until it returns.
 	FinishRequests func(context.Context)

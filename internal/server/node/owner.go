@@ -32,7 +32,7 @@ func (n *Node) connectAdministration(dependencies Dependencies) {
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects, Trees: n.trees, Pins: n.pins,
 		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return dependencies.NewTreeStore(objects, 0) },
 		Address:      n.config.Address, GetOwner: n.getOwner, SaveCheckpoint: n.saveCheckpoint,
-		OpenBackupStore: dependencies.OpenBackupStore, EncodeParquet: dependencies.EncodeParquet,
+		OpenBackupStore: dependencies.OpenBackupStore, EncodeParquet: dependencies.EncodeParquet, IsAuditObjectIntact: dependencies.IsAuditObjectIntact,
 	}, newMaintenance)
 }
 

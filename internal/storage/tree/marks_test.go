@@ -1,14 +1,30 @@
 package tree
 
 import (
+	"context"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
+
+// refusingStore fails each read of the object refusedName.
+type refusingStore struct {
+	objectstore.Store
+	refusedName string
+}
+
+func (s refusingStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if name == s.refusedName {
+		return nil, os.ErrPermission
+	}
+	return s.Store.ReadAt(ctx, name, offset, length)
+}
 
 func TestMarksOfARoot(t *testing.T) {
 	expected := []byte("marks")
@@ -40,6 +56,11 @@ func TestMarksOfARoot(t *testing.T) {
 		actual, err := r.store.ReadMarks(t.Context(), r.state.Root)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+	})
+	t.Run("VerificationReadsThem", func(t *testing.T) {
+		r, object := start(t)
+		store := NewStore(refusingStore{r.objects, object}, 0)
+		require.ErrorContains(t, store.VerifyRange(t.Context(), 7, r.state.Root, new(Verification)), os.ErrPermission.Error())
 	})
 	t.Run("LossAffectsNoTree", func(t *testing.T) {
 		r, object := start(t)

@@ -56,6 +56,12 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if err := cmp.Or(v.verifyCopies(&root.Catalog, &root.CatalogCopy), v.verifyCopies(&root.Metadata, root.LocateMetadataCopy())); err != nil {
 		return err
 	}
+	// Lost marks are no damage, but of several object stores, this read repairs the one that lacks them.
+	if root.Marks.IsStored() {
+		if _, err := v.loader.ReadBlobs([]*treeformat.Pointer{&root.Marks}); ignoreDamage(err) != nil {
+			return err
+		}
+	}
 	metadata, _, err := treeload.ReadParsed(v.loader, &root.Metadata, treeformat.ParseMetadata)
 	if err := v.recordBlobDamage(DamagedMetadata, &root.Metadata, err); err != nil {
 		return err
