@@ -101,6 +101,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Record the first status stream with its own ID](decisions/own-status-streams-and-literal-ids.md)
 - [Correcting tags](decisions/tag-updates.md)
 - [The web page](decisions/web-page.md)
+- [Tables for existing engines](decisions/engine-tables.md)
 
 ### Collector and files
 

@@ -1,6 +1,7 @@
 """A secured local cluster. The program phasordb must be on PATH."""
 
 import json
+import pathlib
 import subprocess
 import time
 import uuid
@@ -14,8 +15,13 @@ START_TIMEOUT_SECONDS = 120
 
 
 @pytest.fixture(scope="session")
-def cluster_variables(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
-    directory = tmp_path_factory.mktemp("cluster")
+def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> pathlib.Path:
+    return tmp_path_factory.mktemp("cluster")
+
+
+@pytest.fixture(scope="session")
+def cluster_variables(cluster_directory: pathlib.Path) -> Iterator[dict[str, str]]:
+    directory = cluster_directory
     description = directory / "cluster.json"
     command = ["phasordb", "dev", "--secure", "--nodes=2", "--ranges=16", "--http-port=0", f"--data-dir={directory}"]
     with subprocess.Popen(command) as process:

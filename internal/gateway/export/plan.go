@@ -145,13 +145,15 @@ func (r *Request) parseStatusRule() (rule query.StatusRule, _ error) {
 		return rule, invalidf("count_flagged=%.32q, expected true", r.Parameters.Get("count_flagged"))
 	}
 	switch text := r.Parameters.Get("exclude_status"); {
+	case text == "auto":
+		rule.IsExplicit, rule.OmitsPoints = false, true
 	case !rule.IsExplicit, text == "none":
 	case text == "bad":
 		rule.Mask = series.BadStatusMask
 	default:
 		mask, ok := textformat.ParseWord(text, 32)
 		if !ok {
-			return rule, invalidf("exclude_status=%.32q, expected bad, or a bit mask such as 0xC000, or none", text)
+			return rule, invalidf("exclude_status=%.32q, expected bad, or a bit mask such as 0xC000, or none, or auto", text)
 		}
 		rule.Mask = uint32(mask)
 	}

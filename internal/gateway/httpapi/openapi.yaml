@@ -929,7 +929,7 @@ components:
       name: exclude_status
       in: query
       schema: {type: string}
-      description: Excludes the samples whose status word has a bit of this mask. bad is 0xE000, and none is 0. The default is bad, except for stored points in raw, batch/raw and join. A single point is marked instead of excluded.
+      description: Excludes the samples whose status word has a bit of this mask. bad is 0xE000, and none is 0. The default is bad, except for stored points in raw, batch/raw and join. auto applies that default to those too. A single point is marked instead of excluded.
     count_flagged:
       name: count_flagged
       in: query

@@ -3,6 +3,7 @@
 from ._client import ChangedInterval, Client, Conflict, ConflictingRun, Partition, Scan, Snapshot, Stream
 from ._errors import PhasorDBError
 from ._subscription import Batch, Deletion, Points, Subscription
+from ._tables import Tables
 
 __all__ = [
     "Batch",
@@ -18,4 +19,5 @@ __all__ = [
     "Snapshot",
     "Stream",
     "Subscription",
+    "Tables",
 ]

@@ -16,6 +16,7 @@ from ._errors import PhasorDBError
 from ._frames import ID_SUFFIX_LENGTH, TIME_TYPE, convert_records, index_by_time, join_arrays
 from ._parameters import (
     AggregateQuery,
+    Duration,
     EventQuery,
     ExcursionQuery,
     IntervalSelection,
@@ -24,12 +25,14 @@ from ._parameters import (
     Query,
     ScanQuery,
     Selection,
+    TableQuery,
     WindowQuery,
     build_snapshot_request,
     encode_form,
     format_parameters,
 )
 from ._subscription import Subscription
+from ._tables import Tables
 from ._transport import Transport
 from ._upload import send_parts
 
@@ -237,6 +240,10 @@ class Client:
         """Release the snapshot that `scan` has created, before it expires."""
         if "expires" in scan:
             self._transport.send_request("DELETE", f"/v1/scans/{scan['snapshot']}", is_idempotent=False)
+
+    def open_tables(self, *, width: Duration | None = None, **parameters: Unpack[TableQuery]) -> Tables:
+        """Return the selection as tables for DuckDB, Polars and Dask. They omit flagged samples."""
+        return Tables(self, width, parameters)
 
     def list_streams(self, *, snapshot: str | None = None, **selection: Unpack[Selection]) -> list[Stream]:
         """Return the selected streams, or all of them, in the order of their names."""

@@ -94,6 +94,12 @@ class ScanQuery(Query, total=False):
     expires_in: Duration
 
 
+class TableQuery(Query, total=False):
+    exclude_status: str | int
+    partition_rows: int
+    expires_in: Duration
+
+
 def format_rate(rate: float) -> str:
     """Return the exact ratio that a float such as 1 / 60 stands for, or else the number, which the server rejects."""
     if 0 < rate < math.inf:

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import io
+import pathlib
 import random
 import re
 import ssl
@@ -131,12 +132,26 @@ class Transport:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._timeout_seconds = timeout_seconds
         self._retry_seconds = retry_seconds
+        self._tls_authorities = pathlib.Path(tls_ca).read_bytes() if tls_ca and any(uses_tls) else None
+        self._opener = self._build_opener()
+
+    def __getstate__(self) -> dict[str, object]:
+        """Omit the TLS context, which cannot be pickled. A copy on another host needs no file of certificates."""
+        return {**vars(self), "_opener": None}
+
+    def __setstate__(self, state: dict[str, object]) -> None:
+        vars(self).update(state)
+        self._opener = self._build_opener()
+
+    def _build_opener(self) -> urllib.request.OpenerDirector:
         # There is no handler for redirects, which would drop the body and disclose the token.
-        self._opener = urllib.request.OpenerDirector()
-        self._opener.add_handler(urllib.request.ProxyHandler())
-        self._opener.add_handler(urllib.request.HTTPHandler())
-        if any(uses_tls):
-            self._opener.add_handler(urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=tls_ca)))
+        opener = urllib.request.OpenerDirector()
+        opener.add_handler(urllib.request.ProxyHandler())
+        opener.add_handler(urllib.request.HTTPHandler())
+        if any(url.startswith("https://") for url in self._urls):
+            authorities = self._tls_authorities and self._tls_authorities.decode("ascii", "ignore")
+            opener.add_handler(urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=authorities)))
+        return opener
 
     def run_with_retries(self, attempt: Callable[[str], Result], is_idempotent: bool = True) -> Result:
         """Call `attempt` with the URL of a node, and after each retryable error with that of the next one."""

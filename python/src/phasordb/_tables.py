@@ -1,0 +1,176 @@
+"""One state of the cluster as tables for DuckDB, Polars and Dask."""
+
+from __future__ import annotations
+
+import collections
+import functools
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent import futures
+from typing import TYPE_CHECKING, Any, Literal, Self, cast
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset as ds
+
+from . import _pushdown
+from ._parameters import Duration, TableQuery, format_parameters
+
+if TYPE_CHECKING:
+    import dask.dataframe
+    import duckdb
+    import polars
+
+    from ._client import Client, Partition
+
+TableName = Literal["points", "windows"]
+
+TIME_TYPE = pa.timestamp("ns", "UTC")
+POINT_SCHEMA = pa.schema({"name": pa.string(), "time": TIME_TYPE, "value": pa.float64()})
+WINDOW_SCHEMA = pa.schema(
+    {"name": pa.string(), "time": TIME_TYPE, "count": pa.int64()}
+    | dict.fromkeys(["min", "mean", "max", "stddev"], pa.float64())
+)
+SELECTION_PARAMETERS = ("stream", "prefix", "contains", "tag")
+# An engine in this process holds that many partitions, besides the one that it reads.
+PREFETCHED_PARTITION_COUNT = 3
+# A longer list of names is not pushed down, because the server selects by prefix or tag more cheaply.
+MAX_PUSHED_NAMES = 10_000
+MAX_LISTED_STREAMS = 100_000
+MAX_PARTITION_ROWS = 2**31 - 1
+
+
+def read_partition(client: Client, schema: pa.Schema, partition: Partition) -> pa.Table:
+    return client.read_partition(partition).select(schema.names).cast(schema)
+
+
+def read_partition_frame(client: Client, schema: pa.Schema, partition: Partition) -> pd.DataFrame:
+    frame: pd.DataFrame = read_partition(client, schema, partition).to_pandas()
+    return frame
+
+
+class ScanDataset(ds.Dataset):  # type: ignore[misc]
+    """A table that plans a scan for each query of an engine. A registered reader would be empty in the second."""
+
+    def __init__(self, tables: Tables, name: TableName, schema: pa.Schema) -> None:
+        self._tables, self._name, self._schema = tables, name, schema
+
+    @property
+    def schema(self) -> pa.Schema:
+        return self._schema
+
+    def scanner(self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: Any) -> ds.Scanner:
+        batches = self._read_batches(self._tables.plan_partitions(self._name, filter, self._schema))
+        return ds.Scanner.from_batches(batches, schema=self._schema, columns=columns, filter=filter)
+
+    def to_batches(
+        self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: Any
+    ) -> Iterator[pa.RecordBatch]:
+        for batch in self._read_batches(self._tables.plan_partitions(self._name, filter, self._schema)):
+            yield from ds.dataset(batch).to_batches(columns=columns, filter=filter)
+
+    def _read_batches(self, partitions: Sequence[Partition]) -> Iterator[pa.RecordBatch]:
+        with futures.ThreadPoolExecutor(PREFETCHED_PARTITION_COUNT) as pool:
+            pending: collections.deque[futures.Future[pa.Table]] = collections.deque()
+            for partition in partitions:
+                pending.append(pool.submit(read_partition, self._tables.client, self._schema, partition))
+                if len(pending) > PREFETCHED_PARTITION_COUNT:
+                    yield from pending.popleft().result().to_batches()
+            while pending:
+                yield from pending.popleft().result().to_batches()
+
+
+class Tables:
+    """The tables streams, points and windows of a selection, in one snapshot. Client.open_tables creates it."""
+
+    def __init__(self, client: Client, width: Duration | None, parameters: TableQuery) -> None:
+        if "id" in parameters:
+            raise ValueError("id is not supported, because the tables are joined by name; pass stream")
+        self.client = client
+        self._width = None if width is None else pd.Timedelta(width).value
+        self._parameters: dict[str, object] = {"exclude_status": "auto", **format_parameters(parameters)}
+        if not self._parameters.keys() & set(SELECTION_PARAMETERS):
+            self._parameters["prefix"] = ""
+        # This scan resolves times such as now-1h, and the anchor of the windows, once for all queries.
+        self._scan = client.query_json(
+            "scans", **self._parameters | {"width": self._width, "partition_rows": MAX_PARTITION_ROWS}
+        )
+        self._start = min((partition["start"] for partition in self._scan["partitions"]), default=0)
+        self._end = max((partition["end"] for partition in self._scan["partitions"]), default=0)
+        self._parameters |= {"snapshot": self._scan["snapshot"], "time_unit": "ns", "expires_in": None}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Release the snapshot, unless it is the caller's. Later queries fail."""
+        self.client.delete_scan(self._scan)
+
+    @functools.cached_property
+    def streams(self) -> pa.Table:
+        """The name, the ID and the tags of each selected stream."""
+        parameters = {name: self._parameters.get(name) for name in (*SELECTION_PARAMETERS, "snapshot")}
+        streams = self.client.query_arrow("streams", **parameters)
+        if len(streams) < self._scan["stream_count"]:
+            raise ValueError(f"{self._scan['stream_count']} streams are selected, but their table holds {len(streams)}")
+        return streams
+
+    def register_in_duckdb(self, connection: duckdb.DuckDBPyConnection) -> None:
+        """Create the views streams, points and, with a width, windows. Their times are in UTC, without a zone."""
+        connection.register("streams", self.streams)
+        names: list[TableName] = ["points"] if self._width is None else ["points", "windows"]
+        for name in names:
+            # DuckDB would silently truncate a time with a zone to microseconds.
+            schema = self._get_schema(name).set(1, pa.field("time", pa.timestamp("ns")))
+            connection.register(name, ScanDataset(self, name, schema))
+
+    def scan_with_polars(self, name: TableName = "points") -> polars.LazyFrame:
+        """Return a table whose filters on name and time select what is read."""
+        import polars
+
+        return polars.scan_pyarrow_dataset(ScanDataset(self, name, self._get_schema(name)))
+
+    def read_with_dask(self, name: TableName = "points") -> dask.dataframe.DataFrame:
+        """Return a frame whose partitions the workers read from the cluster. They receive the client's token."""
+        import dask.dataframe
+
+        schema = self._get_schema(name)
+        partitions, empty = self.plan_partitions(name, None, schema), schema.empty_table().to_pandas()
+        frame: dask.dataframe.DataFrame
+        if partitions:
+            read = functools.partial(read_partition_frame, self.client, schema)
+            frame = dask.dataframe.from_map(read, partitions, meta=empty, label=f"phasordb-{name}")
+        else:
+            frame = dask.dataframe.from_pandas(empty)
+        return frame
+
+    def plan_partitions(self, name: TableName, condition: ds.Expression | None, schema: pa.Schema) -> list[Partition]:
+        """Return partitions that include every row for which `condition` is true."""
+        width = self._width if name == "windows" else None
+        start, end = self._start, self._end
+        selection: Mapping[str, object] = {}
+        if condition is not None:
+            start, end = _pushdown.narrow_interval(condition, start, end, schema)
+        if condition is not None and self._scan["stream_count"] <= MAX_LISTED_STREAMS:
+            all_names = cast(list[str], self._parameters.get("stream") or self.streams["name"].to_pylist())
+            names = _pushdown.select_names(condition, all_names, schema)
+            if not names:
+                return []
+            if len(names) < min(len(all_names), MAX_PUSHED_NAMES):
+                selection = dict.fromkeys(SELECTION_PARAMETERS) | {"stream": names}
+        if width:  # A window is selected by its start, and has all of its points.
+            start, end = start + (self._start - start) % width, min(end + (self._start - end) % width, self._end)
+        if start >= end:
+            return []
+        scan = self.client.query_json(
+            "scans", **{**self._parameters, **selection} | {"start": start, "end": end, "width": width}
+        )
+        partitions: list[Partition] = scan["partitions"]
+        return partitions
+
+    def _get_schema(self, name: TableName) -> pa.Schema:
+        if name not in ("points", "windows") or (name == "windows" and self._width is None):
+            raise ValueError(f"name={name!r}, expected 'points', or 'windows' if open_tables had a width")
+        return POINT_SCHEMA if name == "points" else WINDOW_SCHEMA
