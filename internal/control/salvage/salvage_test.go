@@ -168,6 +168,39 @@ func TestSavePoints(t *testing.T) {
 		require.NoError(t, r.objects.Delete(t.Context(), []string{top.Object}))
 		require.Equal(t, saved{".:a": pointsOfA}, r.savePoints())
 	})
+	t.Run("nodes of a sliced flush", func(t *testing.T) {
+		objects, expected, random := memory.New(), saved{}, rand.New(rand.NewPCG(1, 1))
+		r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
+		r.trees.SetSmallShape(8, 4)
+		deltas := map[series.StreamID][]memtable.Delta{}
+		for _, stream := range []series.Stream{a, b} {
+			var buffer memtable.Buffer
+			buffer.Describe(stream)
+			expected[".:"+stream.Name] = map[string]string{}
+			for time := range 5 * memtable.ChunkPoints {
+				value := random.IntN(1000)
+				buffer.AppendPoint(int64(time), float64(value))
+				expected[".:"+stream.Name][formatTime(time)] = fmt.Sprint(value)
+			}
+			deltas[stream.ID] = []memtable.Delta{buffer.Take()}
+		}
+		roots, err := r.trees.Flush(t.Context(), "0000000000000000/1", []tree.RangeUpdate{{RangeState: tree.RangeState{Deltas: deltas}, Range: 7}})
+		require.NoError(t, err)
+		r.root = roots[0]
+		names := slices.Sorted(maps.Keys(r.readObjects("0")))
+		require.NoError(t, r.trees.VisitObjectIndexes(t.Context(), names, func(indexes []*tree.ObjectIndex) (err error) {
+			for _, index := range indexes {
+				if index.Extents[0].Height > 0 {
+					err = errors.Join(err, objects.Delete(t.Context(), []string{index.Name}))
+				} else {
+					require.Greater(t, len(index.Extents), len(deltas), "the streams must alternate")
+				}
+			}
+			return err
+		}))
+		actual := r.savePoints()
+		require.Equal(t, saved{fmt.Sprintf(".:%s@%[1]s", a.ID): expected[".:a"], fmt.Sprintf(".:%s@%[1]s", b.ID): expected[".:b"]}, actual)
+	})
 	t.Run("two journals and two runs", func(t *testing.T) {
 		r, _, _ := newRange(t)
 		r.journal++

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
@@ -122,6 +124,29 @@ func TestRelocationAndExpiryAreNoChanges(t *testing.T) {
 	checkSlices(t, "changes", actual, nil, isEqual)
 	_, actual = r.openChanges(id, 0)
 	checkSlices(t, "all changes", actual, []series.Interval{{Start: 101 * samplePeriod, End: 999*samplePeriod + 1}}, isEqual)
+}
+
+func TestIndexingIsNoChange(t *testing.T) {
+	runSeeds(t, func(r *testRange, g *generator) {
+		r.version1FlushCount, r.writesIndex = 0, false
+		id, expected := testIDs[0], map[treeformat.Version][]series.Interval{}
+		for range 8 {
+			r.mutateRandomly(g, id)
+			r.write(id, g.makePoints())
+			r.flush(Maintenance{})
+			expected[r.getVersion()] = nil
+		}
+		for since := range expected {
+			_, expected[since] = r.openChanges(id, since)
+		}
+		version := r.getVersion()
+		require.Positive(r, r.addIndex())
+		require.Equal(r, version, r.getVersion())
+		for since := range expected {
+			_, actual := r.openChanges(id, since)
+			checkSlices(r, "changes", actual, expected[since], isEqual)
+		}
+	})
 }
 
 // readCounter counts the requests for bytes of objects.

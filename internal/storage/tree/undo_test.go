@@ -152,12 +152,15 @@ func TestUndoGivesTheContentWithoutTheUndoneDeletions(t *testing.T) {
 	runSeeds(t, func(base *testRange, g *generator) {
 		r := &undoRange{testRange: base, isUndone: map[series.DeletionID]bool{}}
 		r.version1FlushCount = 0
-		for range 4 {
+		for round := range 4 {
 			for range 16 {
 				r.mutate(g)
 			}
 			r.checkList()
 			r.flush(Maintenance{})
+			if round == 2 {
+				r.addIndex() // The undo records then have subtrees with and without sections.
+			}
 			r.collectGarbage()
 			r.undoRandomly(g)
 			r.replayModel()
