@@ -106,14 +106,11 @@ func (l *lostStreams) findExtents(ctx context.Context, storage Storage, rangeInd
 	return readIndexes()
 }
 
-// addExtents uses that the blobs of an object are in the order of its extents, and end at its index.
 func (l *lostStreams) addExtents(index *tree.ObjectIndex, rangeIndex uint32) {
-	offset := int64(index.Location.Offset) - treeformat.ExtentList(index.Extents).SumBytes()
 	groups := flushObjectPattern.FindStringSubmatch(index.Name)
 	flushNumber, _ := strconv.ParseUint(groups[2], 10, 64) // The pattern admits only valid numbers.
-	for _, extent := range index.Extents {
-		stored := storedExtent{extent, index.Name, offset, groups[1], flushNumber}
-		offset += int64(extent.SizeBytes)
+	for extent, location := range index.LocateExtents {
+		stored := storedExtent{extent, index.Name, int64(location.Offset), groups[1], flushNumber}
 		switch {
 		case extent.RangeIndex != rangeIndex:
 		case extent.Height == treeformat.RootHeight:

@@ -7,10 +7,10 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
-	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -126,7 +126,7 @@ func (f *flush) appendFlushedStreams(
 		deltas := update.Deltas[id]
 		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas()), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
 	}
-	edgeNodes, err := f.prefetchEdges(ctx, streams)
+	edgeNodes, err := f.prefetchEdges(ctx, update, streams)
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +135,11 @@ func (f *flush) appendFlushedStreams(
 			f.slicedDraftBytes.Add(-streams[index].slicedBytes)
 		}
 	}()
+	// The blobs that a relocation moves are adjacent for the streams of a batch, and not for one stream of a sliced flush.
+	storage := f.store.Storage
+	if moved := update.Relocation.LocateStreams(ids); len(moved) > 0 {
+		storage.Blobs.Objects = blobio.ShareReads(f.ctx, storage.Blobs.Objects, moved)
+	}
 	admission.Release(ctx)
 	group := f.store.Executor.NewGroup()
 	for index := range streams {
@@ -142,7 +147,7 @@ func (f *flush) appendFlushedStreams(
 		group.Go(func() error {
 			defer func() { <-f.streamTokens }()
 			return admission.RunInClass(f.ctx, admission.Flush, func(ctx context.Context) error {
-				err := f.flushStream(update, &streams[index], &treeload.Loader{Store: &f.store.Storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
+				err := f.flushStream(update, &streams[index], &treeload.Loader{Store: &storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
 				if series.HasCode(err, series.CodeDataLoss) {
 					streams[index], err = streamFlush{damage: err}, nil
 				}
@@ -189,12 +194,13 @@ func (u *RangeUpdate) makeExpiryDeltas() []memtable.Delta {
 	return []memtable.Delta{buffer.Take()}
 }
 
-// prefetchEdges reads the nodes that an append to each stream replaces.
-func (f *flush) prefetchEdges(ctx context.Context, streams []streamFlush) (map[treeformat.Pointer][]treeformat.Entry, error) {
+// prefetchEdges reads the nodes that an append to each stream, or a relocation, replaces at its right edge.
+func (f *flush) prefetchEdges(ctx context.Context, update *RangeUpdate, streams []streamFlush) (map[treeformat.Pointer][]treeformat.Entry, error) {
 	var edges []*treeformat.Entry
 	for _, stream := range streams {
-		for index := 0; stream.hasData && stream.stored != nil && index < len(stream.stored.Tops); index++ {
-			if top := &stream.stored.Tops[index]; top.Height <= treeformat.MaxEdgeHeight {
+		relocation := update.Relocation.SelectStream(update.Range, stream.result.ID)
+		for index := 0; stream.stored != nil && index < len(stream.stored.Tops); index++ {
+			if top := &stream.stored.Tops[index]; top.Height <= treeformat.MaxEdgeHeight && (stream.hasData || relocation.AffectsSubtree(top)) {
 				edges = append(edges, top)
 			}
 		}
@@ -226,8 +232,7 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *tr
 		return err
 	}
 	tree := &treeUpdate{shape: &f.store.Shape, garbage: &f.garbage, writer: f.newDraftWriter(update, id),
-		relocation: treewalk.StreamRelocation{Relocation: update.Relocation, Extents: update.Relocation.GetStreams(update.Range)[id]}, version: update.version,
-		indexedNodeLimit: update.indexedNodeLimit}
+		relocation: update.Relocation.SelectStream(update.Range, id), version: update.version, indexedNodeLimit: update.indexedNodeLimit}
 	tree.cursor = treeread.NewCursor(loader, changes, series.AllTime, tree.keepsLeaf)
 	defer tree.cursor.Close()
 	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation, addsIndex: update.AddsIndex,

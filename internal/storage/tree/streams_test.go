@@ -257,6 +257,18 @@ func TestFleetReadCosts(t *testing.T) {
 		require.Equal(t, 1, old.addIndex())
 		require.Equal(t, []int64{1, 1}, []int64{readLatest(old), readHours(old)})
 	})
+	t.Run("relocation", func(t *testing.T) {
+		for _, r := range []*fleetRange{old, current} {
+			relocation, err := r.store.PlanRelocation(t.Context(), []string{"journal/2-0"})
+			require.NoError(t, err)
+			r.restart()
+			r.counter.requestCount.Store(0)
+			r.flush(Maintenance{Relocation: relocation})
+			require.Less(t, r.counter.requestCount.Load(), int64(3*len(r.ids)))
+			require.NoError(t, r.objects.Delete(t.Context(), []string{"journal/2-0"}))
+			require.Empty(t, r.verify().Damages)
+		}
+	})
 }
 
 func TestDamageBlocksNoIndex(t *testing.T) {

@@ -23,6 +23,18 @@ type ObjectIndex struct {
 	Extents  []treeformat.Extent
 }
 
+// LocateExtents yields each extent with the bytes of the object that it describes. The pointers have no checksum.
+func (i *ObjectIndex) LocateExtents(yield func(treeformat.Extent, treeformat.Pointer) bool) {
+	// The blobs are in the order of the extents, and end at the index.
+	offset := i.Location.Offset - uint32(treeformat.ExtentList(i.Extents).SumBytes())
+	for _, extent := range i.Extents {
+		if !yield(extent, treeformat.Pointer{Object: i.Name, Offset: offset, Length: uint32(extent.SizeBytes)}) {
+			return
+		}
+		offset += uint32(extent.SizeBytes)
+	}
+}
+
 // ListRanges returns the ranges that have blobs in the object, in ascending order.
 func (i *ObjectIndex) ListRanges() []uint32 {
 	ranges := map[uint32]bool{}
