@@ -22,7 +22,7 @@ proxy shared the 4 cores. Each figure is one run. "Before" is `main` just before
 
 The requests include hedged ones and those of the garbage collector. The second run also wrote its history in the order of time instead of by stream, and had the new query layer.
 With 20,000 streams on two nodes, the event took 1,114 requests and 283 MiB, and one node's trace had about 430 requests of the query itself.
-We have not found why four nodes needed seven times as many. Handoffs after the restart, and seals on the saturated cores, are the suspects.
+Four nodes needed seven times as many, for [two reasons outside the query](#why-four-nodes-sent-so-many-requests).
 
 The goals of 1 s and 2,000 requests for the cold event, 0.5 s for the repeated one, and 30 ms for warm latest points are not shown to be met. A repeated event
 still costs about 80 µs for each stream, of which half decodes the two leaves at its bounds.
@@ -112,6 +112,26 @@ We expected searches to need the index. They needed fewer reads at their bounds 
 | The matching streams and their status streams are read in one batch each | 2,010 | 0.9 s |
 
 A search relative to the median, or with more than 16 distinct thresholds, still reads both bounds of each stream.
+
+## Why four nodes sent so many requests
+
+We logged every read of each node, for an event in 2 minutes of 40,000 streams. The four nodes shared 4 cores, on a host with a load average of 75 to 230.
+The proxy counted 16,078 requests. The first attempt of the query was about 500 to 600 on each node, and hedging added under 5%.
+
+- **Relocation sent most of the rest.** The history had been written during handoffs, and left objects in which whole ranges were unreachable. After the restart, the new
+  collector compacted those at once. A relocation read each stream by itself, and a sliced object has each stream in several places: 15 MB took 3,208 requests.
+  The streams of a batch now share those reads. In `TestFleetReadCosts`, one sliced object of 64 streams takes 137 requests instead of 1,982, and one in the old layout 74 instead of 272.
+- **A saturated node was sealed** ([S18](../../docs/known-issues.md#stalls-and-resources)), in both runs. The query then starts again for its streams on the other nodes,
+  and again after each handoff back, each time with cold caches.
+
+After the change, one run had 10,625 requests. Nearly all were from the query and its repetitions after the seal, so the goal of 2,000 is still not shown to be met.
+
+## Upgrade and rollback
+
+One real cluster with 128 streams and 12 hours at 10 Hz went from 0.4.0 to this version, back, and forward again, with overwrites, deletions and NaN in each step.
+Release 0.4.0 read, verified, backed up and flushed over a sliced flush of 200 MB with trailers. Raw reads, windows, latest points, excursions and completeness equaled a model throughout,
+and so did snapshots, an undo after the indexing, and an opened backup. Indexing wrote 1.3 MB for 261 MiB of trees, and left `changes` as it was.
+A whole snapshot retains the nodes that indexing replaces, so its size can grow by about that much.
 
 ## Not solved
 
