@@ -78,10 +78,11 @@ func (s *starter) recoverDisk(ctx context.Context, donorURLs []string, ownTerm u
 	defer body.Close()
 	slog.Info("copying the disk of another etcd member", "donor", newest.peerURL, "term", term, "index", newest.LastIndex)
 	metadata := &etcdserverpb.Metadata{NodeID: new(newest.Voters[s.getPeerURL()]), ClusterID: &newest.ClusterID}
-	if err := writeCopy(filepath.Join(s.DataDirectory, recoveryName), body, metadata, findHighestTerm(reports)); err != nil {
+	directory := filepath.Join(s.DataDirectory, recoveryName)
+	if err := writeCopy(directory, body, metadata, findHighestTerm(reports)); err != nil {
 		return fmt.Errorf("copy the disk of %s: %w", newest.peerURL, err)
 	}
-	return nil
+	return s.checkCopy(directory)
 }
 
 func findHighestTerm(reports []donorReport) (term uint64) {
@@ -164,7 +165,7 @@ func writeCopy(directory string, response io.Reader, metadata *etcdserverpb.Meta
 		return err
 	}
 	var header copyHeader
-	if err := errors.Join(json.Unmarshal(line, &header), os.RemoveAll(directory), os.MkdirAll(datadir.ToSnapDir(directory), 0o700)); err != nil {
+	if err := errors.Join(json.Unmarshal(line, &header), os.MkdirAll(datadir.ToSnapDir(directory), 0o700)); err != nil {
 		return err
 	}
 	database, err := os.OpenFile(datadir.ToBackendFileName(directory), os.O_CREATE|os.O_WRONLY, 0o600)
@@ -184,14 +185,24 @@ func writeCopy(directory string, response io.Reader, metadata *etcdserverpb.Meta
 		return err
 	}
 	state := &raftpb.HardState{Term: new(max(minTerm, header.Term)), Commit: &header.Commit}
-	if err := errors.Join(log.SaveSnapshot(header.Snapshot), log.Save(state, header.Entries), log.Close()); err != nil {
-		return err
-	}
+	return errors.Join(log.SaveSnapshot(header.Snapshot), log.Save(state, header.Entries), log.Close())
+}
+
+// checkCopy returns nil if the copy in directory is intact, and lists this member as a voter with its name and its peer URL.
+func (s *starter) checkCopy(directory string) error {
 	copied, err := readDisk(directory)
-	if err == nil && !copied.IsVoter {
-		err = fmt.Errorf("the copy does not list member %x as a voter", metadata.GetNodeID())
+	if err != nil {
+		return fmt.Errorf("read the copy in %s: %w", directory, err)
 	}
-	return err
+	if !copied.IsVoter {
+		return fmt.Errorf("the copy in %s does not list %s as a voter", directory, s.getPeerURL())
+	}
+	return s.checkDiskOwner(copied)
+}
+
+// removeCopy frees the space of a copy that failed or was interrupted.
+func removeCopy(dataDirectory string) error {
+	return os.RemoveAll(filepath.Join(dataDirectory, recoveryName))
 }
 
 // installCopy replaces the member's state by the result of recoverDisk. A crash leaves either, or a discarded disk.
@@ -203,5 +214,5 @@ func installCopy(dataDirectory string) error {
 	if err := os.Rename(datadir.ToMemberDir(copied), datadir.ToMemberDir(dataDirectory)); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(dataDirectory), os.Remove(copied))
+	return errors.Join(syncDirectory(dataDirectory), removeCopy(dataDirectory))
 }

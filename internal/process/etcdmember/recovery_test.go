@@ -4,7 +4,9 @@ package etcdmember
 
 import (
 	"context"
+	"maps"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -60,8 +62,15 @@ func TestRecovery(t *testing.T) {
 		t.Logf("%s: a key was committed %v after the start", step.name, time.Since(startTime))
 	}
 
-	// Two running voters intersect no quorum of a, b, c and d.
 	stops[2]()
+	renamed := configs[2]
+	renamed.Name, renamed.DataDirectory, renamed.Peers = "g", t.TempDir(), maps.Clone(renamed.Peers)
+	renamed.Peers["g"] = renamed.PeerListen
+	delete(renamed.Peers, "c")
+	require.ErrorContains(t, startMember(t, renamed), "the member is c at", "another name has the peer URL of c")
+	require.NoDirExists(t, filepath.Join(renamed.DataDirectory, recoveryName))
+
+	// Two running voters intersect no quorum of a, b, c and d.
 	stops[3]()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()

@@ -94,7 +94,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	s.joinVoters = readJoinVoters(s.DataDirectory)
 
 	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
-	if err := s.checkDiskOwner(disk); err != nil {
+	if err := errors.Join(s.checkDiskOwner(disk), removeCopy(s.DataDirectory)); err != nil {
 		return nil, err
 	}
 	var recoveryError error
@@ -109,6 +109,9 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 					return nil, err
 				}
 				return &settings, s.supervisor.recordJoin(peers[s.Name])
+			}
+			if err := removeCopy(s.DataDirectory); err != nil || errors.Is(recoveryError, errJoinRefused) {
+				return nil, errors.Join(recoveryError, err)
 			}
 			failureCount++
 			nextRecovery = time.Now().Add(recoveryBackoff.ComputeLimit(failureCount))
