@@ -82,6 +82,23 @@ The cost is one command for a replacement at a new address. Without a quorum, an
 
 `--peers` can list removed members, so a resumption now takes its majority from the newest disk. With six names and three voters, all three would otherwise resume, and an old disk could elect a lagging one.
 
+## Tests on real processes
+
+Each server had its own network namespace, and a lost site sent no FIN or RST. No acknowledged key or point was missing after any step.
+
+| Scenario | Result |
+| --- | --- |
+| Three coordinators of 0.4.0 grow to six with mixed releases, are upgraded, lose a site, restart members with empty disks, and shrink to three, under load | The longest write took 1.2 s, up to the removals |
+| With TLS and round trips of 6 to 40 ms, four rounds of a site lost during a rejoin, and then a recovery | A recovery took 1.1 to 2.3 s. A request for the copy without a certificate fails in the handshake |
+| An empty coordinator with another name recovers at a member's address | It took that member over, although a join refuses it. The name in the copy is now checked |
+| One of two sites is lost during a rejoin in the other | There are five voters, of which two survive, so `phasordb promote` refuses. Service resumed when the site returned |
+
+**A slow rejoin.** Three of those four rejoins took 7 to 25 s. A joining etcd requests the members and then the version from one peer after another, with timeouts of 10 s and 9 s,
+and has no option for either. That is a known issue, and may explain the 22 s above.
+
+A recovery in place of each rejoin would avoid those requests and the five voters. It was not built: each restart would cause an election,
+and a replaced process that still runs would keep its member ID, whereas a rejoin stops it.
+
 ## Size
 
 The inference had 129 lines in `replacement.go` and about 40 elsewhere, and the admission check has 91. Removal adds 142 and recovery about 470.

@@ -77,7 +77,8 @@ func (o *observation) diagnoseMembers(problems *problemList, voters []series.Vot
 				"the endpoint %s serves an empty, foreign or outdated config store, and is ignored", member.Endpoint)
 		case member.ReadError != nil:
 			problems.add(warning, "coordinator_unreachable",
-				"Restart that coordinator, or that member of an external etcd. Restart no other one meanwhile.",
+				"Restart that coordinator, or that member of an external etcd. Restart no other one meanwhile. "+
+					"If it has been removed, restart the servers without it in --etcd and --peers.",
 				"the config store member at %s does not complete a read", member.Endpoint)
 		}
 	}
