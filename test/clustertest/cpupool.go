@@ -17,7 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 )
 
-// The CPUs that a cluster and its clients need. The race detector doubles them.
+// The CPUs that a cluster and its clients need. The race detector adds one.
 const (
 	LightLoadCPUCount = 2
 	FullLoadCPUCount  = 4
@@ -53,7 +53,7 @@ func ReserveCPUs(t *testing.T, cpuCount int) {
 
 func reserveMachineCPUs(cpuCount int) (fileLocks, error) {
 	if buildinfo.HasRaceDetector() {
-		cpuCount *= 2
+		cpuCount++
 	}
 	return machineCPUs.reserve(cpuCount)
 }
