@@ -28,6 +28,7 @@ const (
 	// maxLiveWriteDuration only detects starvation, because the machine may be loaded. The test logs the durations.
 	maxLiveWriteDuration = 5 * time.Second
 	subscriptionDuration = 3 * time.Second
+	deleteScanRoute      = "DELETE /v1/scans/{name}"
 )
 
 // expensiveRequest is sent by concurrency clients at once.
@@ -69,6 +70,12 @@ func listExpensiveRequests(backupURL string) []expensiveRequest {
 		{"GET /v1/nearest", wide + "&time=1&time_unit=ns", "", 1},
 		{"GET /v1/excursions", wide + "&above=2", "", 1},
 		{"GET /v1/completeness", wide + "&rate=120", "", 1},
+		{"GET /v1/events", wide + "&above=2", "", 1},
+		{"GET /v1/aggregate", wide + "&width=1", "", 1},
+		{"GET /v1/aggregate", "prefix=wide/00", "", 16},
+		{"GET /v1/quality", wide + "&rate=1e9&start=0&end=10&time_unit=ns", "", 1},
+		{"POST /v1/scans", wide + "&partition_rows=100", "", 1},
+		{deleteScanRoute, "", "", 1},
 		{"GET /v1/changes", wide + "&since=empty", "", 1},
 		{"GET /v1/conflicts", wide, "", 1},
 		{"POST /v1/conflicts/prefer", "stream=repeated&run=" + repeatedRun.String(), "", 1},
@@ -174,6 +181,9 @@ func TestExpensiveRequestsToEveryEndpointDoNotStarveLiveWrites(t *testing.T) {
 	takeMaxDuration := startLiveWrites(t, s.client)
 	url := s.cluster.Processes(localcluster.RoleNode)[0].HTTPURL
 	for _, request := range requests {
+		if request.route == deleteScanRoute {
+			request.route = strings.Replace(request.route, "{name}", s.createScan(t, "stream=tall").Snapshot, 1)
+		}
 		start := time.Now()
 		var clients errgroup.Group
 		for range request.concurrency {
