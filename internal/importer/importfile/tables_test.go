@@ -266,7 +266,8 @@ func TestCSVExportWithoutItsMetadataIsRestoredOrRefused(t *testing.T) {
 
 func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 	for file, expected := range map[string]map[string]string{
-		"Time,V A/B,ROCOF [Hz/s],b/V,b/status,Status\n2024-01-31T12:00:00Z,1,2,3,0,0\n": {"V A/B": "Status"},
+		"Time,V A/B,ROCOF [Hz/s],b/V,b/status,Status\n2024-01-31T12:00:00Z,1,2,3,0,0\n":     {"V A/B": "Status"},
+		"Time,a::V,b::V,b::status,c/d::V,c/stat,Status\n2024-01-31T12:00:00Z,1,2,0,3,0,0\n": {"a::V": "Status", "c/d::V": "c/stat"},
 		"Time,Station,V A/B,STAT\n2024-01-31T12:00:00Z,north,1,0\n2024-01-31T12:00:00Z,south,1,0\n": {
 			"north/V A/B": "north/STAT", "south/V A/B": "south/STAT",
 		},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/importer"
 	"github.com/phasordb/phasordb/internal/platform/statusname"
+	"github.com/phasordb/phasordb/series"
 )
 
 func (l *layout) recordSampleKeys() {
@@ -22,18 +23,24 @@ func (l *layout) recordSampleKeys() {
 }
 
 // tagStatusStreams takes the runs of one key, one for each element of l.values. A query would take the slash in
-// a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream.
+// a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream. So does one such as "Bus::VA".
 // The stream of a column such as "Value" has the name of its key, and is therefore not beside KEY/Status. It gets the tag
 // status_column, which does not hide a signal STAT of a later row or file, unless the statuses of a shorter key are beside it.
 func (l *layout) tagStatusStreams(runs []importer.Run) {
 	for index, column := range l.values {
 		hasKeyName := column.isGeneric && len(l.keys) > 0
-		if l.isExport || !hasKeyName && !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
+		placementKey, _, hasPlacementKey := strings.Cut(column.Name, series.KeySeparator)
+		if l.isExport || !hasKeyName && !hasPlacementKey && !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
 			continue
 		}
 		siblingNames, exists := statusname.ListCandidates(column.Name, column.Unit), l.hasValueColumn
 		if hasKeyName {
 			siblingNames, exists = statusname.ListCandidates(runs[index].Name, runs[index].Unit), func(key string) bool { return l.sampleKeys[key] }
+		}
+		statusNames := statusname.ListCandidates("", "")
+		if hasPlacementKey && !hasKeyName { // A query finds by name only the siblings with the same placement key.
+			statusNames = slices.Concat(siblingNames, statusNames)
+			siblingNames = slices.DeleteFunc(siblingNames, func(name string) bool { return !strings.HasPrefix(name, placementKey+series.KeySeparator) })
 		}
 		hasSibling := slices.ContainsFunc(siblingNames, exists)
 		if hasSibling && !hasKeyName {
@@ -41,7 +48,7 @@ func (l *layout) tagStatusStreams(runs []importer.Run) {
 		}
 		// A query is refused if a stream has either tag and no status stream exists.
 		hasSiblingStream := hasSibling && slices.ContainsFunc(siblingNames, func(key string) bool { return l.sampleStreamKeys[key] })
-		for _, name := range statusname.ListCandidates("", "") {
+		for _, name := range statusNames {
 			statusIndex := slices.IndexFunc(l.values, func(other Column) bool { return other.Name == name })
 			if statusIndex >= 0 && (hasSiblingStream || len(runs[statusIndex].Points.Times) > 0) {
 				tags := map[string]string{"status_stream": runs[statusIndex].Name}
