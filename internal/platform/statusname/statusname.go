@@ -68,9 +68,13 @@ func ListCandidates(name, unit string) []string {
 // ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.
 // After nearParentLevels come those below name, where the import of a table with keys stores its column of statuses.
 func ListParentCandidates(name, unit string) (names []string) {
-	prefix := findDevicePrefix(name, unit)
+	prefix, keyLength := findDevicePrefix(name, unit), strings.Index(name, series.KeySeparator)
 	for level := 0; level < maxParentLevels && prefix != ""; level++ {
+		hadKey := keyLength >= 0 && keyLength < len(prefix)
 		prefix = findDevicePrefix(strings.TrimSuffix(prefix, "/"), "")
+		if hadKey && keyLength >= len(prefix) { // The key can be the device, as in "pmu1::V A/B".
+			names = append(names, listNames(name[:keyLength]+series.KeySeparator)...)
+		}
 		names = append(names, listNames(prefix)...)
 	}
 	childNames := listNames(name + "/")
