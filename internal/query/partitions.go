@@ -46,7 +46,7 @@ func (e *Executor) PlanPartitions(ctx context.Context, plan *Plan, rowCount int)
 		if err != nil {
 			return err
 		}
-		covered, err := e.limitToData(ctx, series.ListIDs(streams), Bounds{Interval: plan.Bounds.Interval, OmitsStart: plan.Bounds.OmitsStart, OmitsEnd: plan.Bounds.OmitsEnd})
+		covered, err := e.limitToRows(ctx, plan, series.ListIDs(streams))
 		if err == nil && covered.Start < covered.End {
 			extent = series.Interval{Start: min(extent.Start, covered.Start), End: max(extent.End, covered.End)}
 		}
@@ -65,6 +65,18 @@ func (e *Executor) PlanPartitions(ctx context.Context, plan *Plan, rowCount int)
 		}
 	}
 	return divideLoads(loads, extent, step, float64(rowCount))
+}
+
+// limitToRows replaces each omitted bound of plan by that of the rows of ids. A resampled row can precede the first point, or follow the last.
+func (e *Executor) limitToRows(ctx context.Context, plan *Plan, ids []series.StreamID) (series.Interval, error) {
+	bounds := plan.Bounds
+	bounds.Interval = plan.Resampling.AddRadius(bounds.Interval)
+	covered, err := e.limitToData(ctx, ids, bounds)
+	if covered.Start < covered.End {
+		covered = plan.Resampling.AddRadius(covered)
+	}
+	start := max(covered.Start, plan.Bounds.Start)
+	return series.Interval{Start: start, End: max(min(covered.End, plan.Bounds.End), start)}, err
 }
 
 func (e *Executor) addLoads(ctx context.Context, plan *Plan, streams []series.Stream, interval series.Interval, loads []rangeLoad) error {

@@ -134,6 +134,10 @@ func testPushedStatusWords(t *testing.T, s *testServer) {
 		}
 		assert.Equal(t, []float64{101, 103, 60}, minimums, name)
 	}
+	s.writeStream(t, "slash::V A/B", "", "1", "0")
+	s.writeStream(t, "slash::status", "", "1", "32768")
+	assert.Contains(t, s.fetchWarningHeader(t, "batch/windows?width=2&prefix=slash::V"), "slash::status flags samples")
+	s.expectRefusals(t, map[string]string{"excursions?below=1&prefix=slash::V": "set its tag status_stream"})
 	s.writeStream(t, "uncertain::V", `"status_stream":"missing"`, "1", "1")
 	assert.Contains(t, s.fetchWarningHeader(t, "windows?width=2&stream=uncertain::V"), "may include flagged samples")
 	_, err := s.client.Windows(t.Context(), series.IDFromName("uncertain::V"), series.AllTime, time.Second)
@@ -216,7 +220,11 @@ func (s *testServer) createScan(t *testing.T, parameters string) (scan export.Sc
 func testScans(t *testing.T, s *testServer) {
 	expiring := s.createScan(t, "prefix=plain/&expires_in=1s")
 	expectedByScan := map[*export.Scan][]string{}
-	for parameters, query := range map[string]string{"prefix=keyed/": "batch/raw", "stream=plain/a/V&stream=plain/d/V": "batch/raw", "prefix=plain/&width=4": "batch/windows"} {
+	s.writeStream(t, "resampled/V", "", "1200,1400,1600,1800", "1,2,3,4") // Its rows are at 1000 and 2000.
+	for parameters, query := range map[string]string{
+		"prefix=keyed/": "batch/raw", "stream=plain/a/V&stream=plain/d/V": "batch/raw", "prefix=plain/&width=4": "batch/windows",
+		"prefix=resampled/&rate=1000000": "batch/raw",
+	} {
 		scan := s.createScan(t, parameters+"&partition_rows=1")
 		require.Greater(t, len(scan.Partitions), scan.StreamCount)
 		expectedByScan[&scan] = s.fetchSortedRows(t, query+"?"+parameters)

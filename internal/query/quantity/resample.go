@@ -108,6 +108,18 @@ func (r *Resampling) addMargins(interval series.Interval) series.Interval {
 	margin := r.getRadius()
 	margin += min(r.getMaxDistance(), math.MaxInt64-margin)
 	margin += min(r.getNeighborDistance(), math.MaxInt64-margin)
+	return widenInterval(interval, margin)
+}
+
+// AddRadius widens interval by the largest distance of a row from the first or the last sample of its stream. r can be nil.
+func (r *Resampling) AddRadius(interval series.Interval) series.Interval {
+	if r == nil {
+		return interval
+	}
+	return widenInterval(interval, r.getRadius())
+}
+
+func widenInterval(interval series.Interval, margin int64) series.Interval {
 	return series.Interval{
 		Start: max(interval.Start, series.MinTime+margin) - margin,
 		End:   min(interval.End, series.EndOfTime-margin) + margin,
