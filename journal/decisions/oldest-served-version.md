@@ -64,6 +64,9 @@ No server can recognize that cursor. In both of these histories, f6df7a1 created
 The catalogs have the same marks and no former tag, and 0.4.0 stores the time of a finalization neither in etcd nor in the audit log. A refusal would have to include the second
 history, and so every cursor by tag of 0.4.0, whose manual promises that it continues. The case is therefore an assumption.
 
+An independent review agreed, from the two histories and without running f6df7a1. The tag was lost before this release started, and 0.4.0 gives the same reply.
+What cannot be decided is which cursors are affected. To refuse all of them remains possible, and would end correct subscriptions in every upgrade.
+
 ## Independent review
 
 A cluster of 0.4.0 with nine servers was upgraded, rolled back, upgraded again, finalized and restored, with kills in the mixed state and directly after the finalization.

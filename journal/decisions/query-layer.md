@@ -61,3 +61,22 @@ Omitting flagged samples still costs time in the windows of one stream. These ar
 | Plain, without one | 4.0 ms | 1.8 to 1.9 ms |
 
 The last row asks every node whether one of about 15 names exists. A cache of that answer would miss a status stream that was just written, unless its writer waited for every node. So the remedy is a placement key, or the tag `status_stream=none`.
+
+## Independent review
+
+A cluster of 0.4.0 answered 999 HTTP queries, and answered them again with one upgraded node and after the finalization. The first difference of each kind was inspected.
+They were changes of flagged samples, `rate` and the median base, the text of a warning, and the last digits of means.
+`aggregate`, `events`, `quality`, windows and single points equaled NumPy for 70 plain and 70 keyed devices with flags, gaps and NaNs, and for the keyed ones after late corrections.
+A Go program of 0.4.0 read plain and former names, and was refused for new keyed names in six kinds of query and in a subscription.
+
+| Finding | Change |
+| --- | --- |
+| A scan or a partitioned export with `rate` and an omitted bound silently lacked the row before the first point or after the last | The plan widens the extent of the points by the radius of a row |
+| `pmu1::V A/B` silently kept the samples that `pmu1::status` flags, while `pmu1/V A/B` is refused or has a warning | The key is one of the shorter prefixes |
+| An imported column `Bus1::VA` became a keyed stream, and so silently lost the column `status` of its file | The import sets `status_stream` |
+
+These stay:
+
+- Other writers of `site/pmu1::VA` and `site/status` need the tag. A lookup outside the key would make each keyed stream without a status stream depend on other ranges.
+- A batch of points with `exclude_status` or `rate` reads one stream at a time. With `exclude_status=bad`, 120,000 streams had no reply after 100 s on a busy host, against 6 s without it.
+- Any reader can take all 32 scans for 7 days, or delete the scan of another. Both cause errors, and the limit of other snapshots is separate.
