@@ -90,15 +90,16 @@ func (c *testCluster) waitForStores(expected ...cluster.StoreState) {
 // The subtests are the stages of one history, so each needs the previous ones.
 func TestStoreInEachSite(t *testing.T) {
 	const synchronized, absent = cluster.StoreSynchronized, cluster.StoreAbsent
+	const streamCount = 32 // Their history exceeds --cache-size, so that queries read the stores.
 	clustertest.ReserveCPUs(t, clustertest.FullLoadCPUCount)
 	stores := []*siteStore{startSiteStore(t, s3test.StartServer(t)), startSiteStore(t, s3test.StartMinIO(t))}
 	// The cluster begins on the store with the higher name, which a new cluster would not choose.
 	c := &testCluster{t: t, Cluster: clustertest.Start(t, localcluster.Config{
 		Sites: localcluster.Sites{Count: 3, HasWitness: true}, NodeCount: 4, RangeCount: 8,
 		CoordinatorCount: 3, JournalGroupSize: 3, ObjectStoreURL: stores[1].proxyURL,
-		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--flush-interval", "2s", "--cache-size", "64KiB"}},
+		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--flush-interval", "2s", "--cache-size", "8KiB"}},
 	})}
-	writes := startLoad(t, c.URL())
+	writes := startLoadOfStreams(t, c.URL(), streamCount)
 	connection := c.ConnectClient(t.Context())
 	runStage := func(name string, stage func(t *testing.T)) {
 		if !t.Run(name, stage) {
