@@ -97,6 +97,12 @@ func (c *Confirmation) Attempt(ctx context.Context) error {
 			return err
 		}
 	}
+	// A probe is in every store, so it cannot show that the node's flags have exchanged two of them.
+	if len(state.Stores.Select(cluster.StoreSynchronized, cluster.StoreJoining)) > 1 {
+		if err := CheckAnyStore(ctx, c.dependencies.Stores, c.requireMembership); err != nil {
+			return err
+		}
+	}
 	isOldest := state.IsOldestOpen(c.journal)
 	confirmedBy, err := c.findConfirmedPeer(ctx, c.choosePeers(state, isOldest), isOldest)
 	var previousLocations []string
@@ -120,6 +126,17 @@ func (c *Confirmation) Attempt(ctx context.Context) error {
 	}
 	c.isConfirmed, c.previousLocations = true, previousLocations
 	return nil
+}
+
+// requireMembership returns ErrWrongStore unless member is the store that the cluster lists under its name.
+func (c *Confirmation) requireMembership(ctx context.Context, member *storeset.Member) error {
+	state := c.dependencies.ConfigStore.Snapshot()
+	store, _ := state.Stores.FindStore(member.Name)
+	isMember, err := member.HasMembership(ctx, state, store.JoinNumber)
+	if err == nil && !isMember {
+		return fmt.Errorf("%w: the store of site %q is empty, or is that of another site; check each SITE=URL of --object-store", ErrWrongStore, member.Name)
+	}
+	return err
 }
 
 // HasRoot reports whether the object store has root. Unlike Attempt, it needs no write and no other node.
