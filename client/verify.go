@@ -49,7 +49,7 @@ type Salvage struct {
 // Verification describes tree storage, which does not hold unflushed writes.
 type Verification struct {
 	StreamCount, PointCount uint64
-	// ReachableBytes is the part of StoredBytes that the trees reference.
+	// ReachableBytes is the part of StoredBytes that the trees reference. Without SkipLeaves, that includes the headers and the indexes of objects.
 	ObjectCount, StoredBytes, ReachableBytes uint64
 	DamageCount                              uint64
 	Damages                                  []Damage
@@ -91,6 +91,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 		return nil, series.AsError(err).WithPrefix("list the object store")
 	}
 	result.ObjectCount, result.StoredBytes = store.ObjectCount, store.SizeBytes
+	result.ReachableBytes += store.IndexBytes
 	result.RepairedObjectCount += store.RepairedObjectCount
 	for _, reported := range store.Damages {
 		result.DamageCount++

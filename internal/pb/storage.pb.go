@@ -734,6 +734,7 @@ type MeasureStoreResponse struct {
 	SizeBytes           uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Damages             []*Damage              `protobuf:"bytes,3,rep,name=damages,proto3" json:"damages,omitempty"`
 	RepairedObjectCount uint64                 `protobuf:"varint,4,opt,name=repaired_object_count,json=repairedObjectCount,proto3" json:"repaired_object_count,omitempty"`
+	IndexBytes          uint64                 `protobuf:"varint,5,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"` // With checks_indexes, the part of size_bytes in both copies of the headers and the indexes.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -792,6 +793,13 @@ func (x *MeasureStoreResponse) GetDamages() []*Damage {
 func (x *MeasureStoreResponse) GetRepairedObjectCount() uint64 {
 	if x != nil {
 		return x.RepairedObjectCount
+	}
+	return 0
+}
+
+func (x *MeasureStoreResponse) GetIndexBytes() uint64 {
+	if x != nil {
+		return x.IndexBytes
 	}
 	return 0
 }
@@ -1188,13 +1196,15 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x0esalvage_prefix\x18\x01 \x01(\tR\rsalvagePrefix\x120\n" +
 	"\x14salvaged_point_count\x18\x02 \x01(\x04R\x12salvagedPointCount\"<\n" +
 	"\x13MeasureStoreRequest\x12%\n" +
-	"\x0echecks_indexes\x18\x01 \x01(\bR\rchecksIndexes\"\xbb\x01\n" +
+	"\x0echecks_indexes\x18\x01 \x01(\bR\rchecksIndexes\"\xdc\x01\n" +
 	"\x14MeasureStoreResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12-\n" +
 	"\adamages\x18\x03 \x03(\v2\x13.phasordb.v1.DamageR\adamages\x122\n" +
-	"\x15repaired_object_count\x18\x04 \x01(\x04R\x13repairedObjectCount\"\x81\x01\n" +
+	"\x15repaired_object_count\x18\x04 \x01(\x04R\x13repairedObjectCount\x12\x1f\n" +
+	"\vindex_bytes\x18\x05 \x01(\x04R\n" +
+	"indexBytes\"\x81\x01\n" +
 	"\x10FindProbeRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x0eoldest_journal\x18\x02 \x01(\x06R\roldestJournal\x12\x14\n" +

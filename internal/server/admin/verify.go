@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -115,12 +116,17 @@ func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequ
 	}
 	response := new(pb.MeasureStoreResponse)
 	var unchecked []string
+	sizeByName := map[string]int64{}
+	countIndex := func(index *tree.ObjectIndex) {
+		response.IndexBytes += uint64(max(sizeByName[index.Name]-treeformat.ExtentList(index.Extents).SumBytes(), 0))
+	}
 	checkIndexes := func() error {
-		damages, err := s.findDamagedIndexes(ctx, unchecked)
+		damages, err := s.findDamagedIndexes(ctx, unchecked, countIndex)
 		for index := 0; index < len(damages) && err == nil; index++ {
 			err = s.repairIndex(ctx, damages[index], response)
 		}
 		unchecked = nil
+		clear(sizeByName)
 		return err
 	}
 	for info, err := range s.objects.List(ctx, "") {
@@ -133,7 +139,7 @@ func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequ
 		response.ObjectCount++
 		response.SizeBytes += uint64(info.Size)
 		if request.ChecksIndexes && indexedObjectPattern.MatchString(info.Name) {
-			unchecked = append(unchecked, info.Name)
+			unchecked, sizeByName[info.Name] = append(unchecked, info.Name), info.Size
 		}
 	}
 	return response, checkIndexes()
@@ -221,8 +227,8 @@ func (s *Service) loadBaseRoots(ctx context.Context, id series.SnapshotID) ([][]
 	return state.ListRoots(), nil
 }
 
-// findDamagedIndexes checks the headers and the indexes of the named objects.
-func (s *Service) findDamagedIndexes(ctx context.Context, names []string) (damages []*pb.Damage, err error) {
+// findDamagedIndexes checks the headers and the indexes of the named objects, and passes each intact one to visitIntact.
+func (s *Service) findDamagedIndexes(ctx context.Context, names []string, visitIntact func(*tree.ObjectIndex)) (damages []*pb.Damage, err error) {
 	// An object that is collected between the reads of its header and of its index looks damaged, but only once.
 	for attempt := 0; attempt < 2 && len(names) > 0 && err == nil; attempt++ {
 		checked := names
@@ -232,6 +238,8 @@ func (s *Service) findDamagedIndexes(ctx context.Context, names []string) (damag
 				if index.Damage != nil {
 					names = append(names, index.Name)
 					damages = append(damages, &pb.Damage{Object: index.Name, Message: series.AsError(index.Damage).Message})
+				} else {
+					visitIntact(index)
 				}
 			}
 			return nil

@@ -50,7 +50,7 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if err != nil {
 		return v.recordBlobDamage(DamagedCatalog, new(treeformat.Pointer), err)
 	}
-	for _, blob := range []*treeformat.Pointer{&root.Catalog, &root.CatalogCopy, &root.Metadata} {
+	for _, blob := range []*treeformat.Pointer{&root.Catalog, &root.CatalogCopy, &root.Metadata, &root.Marks} {
 		v.addReference(blob)
 	}
 	if err := cmp.Or(v.verifyCopies(&root.Catalog, &root.CatalogCopy), v.verifyCopies(&root.Metadata, root.LocateMetadataCopy())); err != nil {
