@@ -41,6 +41,23 @@ It has no emptied or reverted store, which the simulation covers.
 The times are virtual ones of the simulation. On real servers, `TestStoreInEachSite` logs its own. On a host with a load average of about 100 on 32 cores, the journals of a killed site were freed 5.5, 5.9 and 9.4 s
 after its store fell silent. In the one run that compared them, all history was read in 1.4 s without one store, and in 0.3 s with both.
 
+## What an independent test found
+
+Scripts ran real servers with two directories as stores, one of them after a rolling upgrade from 0.4.0. They mixed writes, overwrites, deletions, undos and snapshots with outages of either store and kills of nodes.
+They then destroyed the store that had stayed, with its site, and compared all points, snapshots, hourly counts, undos, repeated requests and the audit log. They repeated that after a refill and after a restore. Nothing was lost.
+The hourly index needs no copy of its own, because it is part of the tree's blobs.
+
+| Fault | Effect | Change |
+| --- | --- | --- |
+| `verify` read only trees and manifests | After all objects were deleted from one store, it repaired 116, reported no damage, and left that store without its audit log. It did not read the marks either | It reads the marks, and the objects that no root reaches |
+| A listing took each size from the nearest store (found by reading) | A truncated object of the audit log failed every query of that log, although the other copy was intact | The largest size |
+| A join replaced each listed object that had another size (found by reading) | A truncated copy overwrote the only intact one. With a damaged tree, that applied to all objects | It keeps the longer copy |
+| A node whose flags exchanged the URLs of two sites was confirmed, because a probe is in every store | It ran. After an exclusion, it would have flushed only to the absent store (argued) | A confirmation requires a store with the membership object of its name |
+| `verify` counted the marks, the headers and the indexes as unreferenced, although no collection frees them | With the trailer, a fully compacted store of 12 KB reported 4.3 KB as referenced, and a test of the collector missed its bound. Of the rest, 1.7 KB were headers and indexes, 3.3 KB the audit log and 3.1 KB checkpoints | It counts the marks, and without `--quick` the headers and the indexes |
+| The simulation rolled back unsaved flushes only with one store | The deletion after such a rollback was untested with two | It runs with both, and found no fault |
+
+Two `--object-store` flags without sites stay refused. Release 0.4.0 ignored the first, which its manual never promised, and an operator who gives two now expects two copies.
+
 ## The header of an object
 
 A damaged header made `verify` fail for good, and kept the object from collection (known issue S32). Rebuilding the index from the trees was rejected: it needs a walk of every root, snapshot and undo log,

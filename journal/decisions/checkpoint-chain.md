@@ -79,3 +79,6 @@ The argument fails if a proxy holds a copy of an answered transaction through th
 The loss needs both deleters, however, so the collector now waits for the finalization, which follows within an hour. That took three lines, and we had first listed the loss as unavoidable.
 The alternative, asking the replicas whether they have freed a flush that the state lacks, races with a replica whose mirror still has the lost history. The cost is the garbage of that hour, or of a hold.
 A node of 0.4.0 still collects while it has the oldest journal; no later release can prevent that.
+
+A review found that those three lines tested the collector's mirror. A collector whose mirror had missed a rollback past the finalization therefore still deleted by a state of format version 4.
+It now also tests the state that justifies the deletion. A rolled-back cluster is not finalized again by itself, because the replicas that have freed the flush exit, and an unreachable server blocks that. This is argued, not tested.
