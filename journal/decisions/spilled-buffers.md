@@ -48,6 +48,16 @@ The catch-up after 90 s took 9.7 s, or 10 times the live rate. The worst stall w
 
 Buffers that hold only a few seconds can spill again before each replay ends. That continues for as long as the outage lasted, with normal latency. An earlier run on 3 cores did so for over 70 s.
 
+## Later tests
+
+Two clusters of real processes had 3 nodes with buffers of 2 MiB, and could not flush for about a minute. Meanwhile they served overwrites, deletions, updates of tags and queries,
+while a replica restarted, one node was killed and another was stopped. One also lost a replica's disk. The other had a node, two replicas and the coordinators of 0.4.0.
+Queries, a snapshot and undos at the start of the catch-up, and two HTTP subscribers all matched a model. The slowest write took 0.6 s.
+
+`TestScenarioRandomFaultsAfterSpills` once stalled with replay steps of one byte. That did not recur in 80 seeds, nor in 24 that all had such steps, so its cause is unknown.
+
+Each spill closes a segment. With buffers of 96 KiB for 256 streams, 13 segments used 300 KiB of the quota for 36 KB of writes.
+
 ## Related changes
 
 - **Subscriptions.** A read of undecided times blocked a whole session. Applying a late result would need to know which entries were forwarded meanwhile.

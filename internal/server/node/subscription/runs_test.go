@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 var runStreams = []series.Stream{series.Named("a"), series.Named("b"), series.Named("c")}
@@ -228,4 +230,29 @@ func TestSlowReadOfUndecidedTimesDelaysNoOtherStream(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueDeletionWaitsForDeferredRead(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m := r.startRunMirror(ctx)
+		r.setStreamSnapshotDelay(2 * time.Minute)
+		r.writeRun(runStreams[:1], 1, []int64{0})
+		time.Sleep(2 * deferralTimeout)
+		r.deleteStream(runStreams[0])
+		r.write(runStreams[1], 0, 1, 1)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		var err error
+		if len(m.content["b"]) == 0 {
+			err = errors.New("the write to another stream waits for the read")
+		}
+		expectedfailure.RequireFailure(t, err, "waits for the read")
+		r.setStreamSnapshotDelay(0)
+		time.Sleep(3 * time.Minute)
+		synctest.Wait()
+		require.Empty(t, m.content["a"])
+		require.Len(t, m.content["b"], 1)
+	})
 }
