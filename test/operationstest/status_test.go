@@ -192,10 +192,10 @@ func TestFailingGarbageCollectionIsReported(t *testing.T) {
 
 // The buffers fill first, but only the journal limits the writes.
 func TestBlockedFlushesMakeRangesUnavailableAtTheQuota(t *testing.T) {
-	const quotaBytes = 1 << 20
+	const quotaBytes = 512 << 10
 	c := startCluster(t, localcluster.Config{NodeCount: 1,
 		ExtraArgs: map[localcluster.Role][]string{
-			localcluster.RoleNode: {"--buffer-limit", "1MiB"}, localcluster.RoleJournal: {"--quota", fmt.Sprint(quotaBytes)},
+			localcluster.RoleNode: {"--buffer-limit", "512KiB"}, localcluster.RoleJournal: {"--quota", fmt.Sprint(quotaBytes)},
 		}})
 	unblockFlushes := c.blockFlushes()
 	writes := startLoad(t, c.URL())
@@ -203,6 +203,7 @@ func TestBlockedFlushesMakeRangesUnavailableAtTheQuota(t *testing.T) {
 		isRefusal := func(problem series.Problem) bool { return problem.Code == "writes_refused" }
 		return status.Ranges.Serving == 0 && slices.ContainsFunc(status.Problems, isRefusal) && status.Nodes[0].UnflushedJournalBytes > quotaBytes/2
 	})
+	require.Positive(t, c.CountLogEntries(localcluster.NodeName(0), "keeping the older unflushed writes only in the journal"))
 	unblockFlushes()
 	waitForProblems(t, c.getFirstNodeURL())
 	writes.verify()
