@@ -88,7 +88,8 @@ Each server had its own network namespace, and a lost site sent no FIN or RST. N
 
 | Scenario | Result |
 | --- | --- |
-| Three coordinators of 0.4.0 grow to six with mixed releases, are upgraded, lose a site, restart members with empty disks, and shrink to three, under load | The longest write took 1.2 s, up to the removals |
+| Three coordinators of 0.4.0 grow to six with mixed releases, are upgraded, lose a site, restart members with empty disks, and shrink to three, under load | The longest write took 1.2 s in a run up to the removals. In a complete run it took 3.1 s, at the loss of the site, with a client timeout of 3 s |
+| Ten rounds of a site that is cut off, with three restarts of another coordinator 0.5 to 1.1 s apart, on intact, old or empty disks | It was healthy within 1 s of the end of those restarts |
 | With TLS and round trips of 6 to 40 ms, four rounds of a site lost during a rejoin, and then a recovery | A recovery took 1.1 to 2.3 s. A request for the copy without a certificate fails in the handshake |
 | An empty coordinator with another name recovers at a member's address | It took that member over, although a join refuses it. The name in the copy is now checked |
 | One of two sites is lost during a rejoin in the other | There are five voters, of which two survive, so `phasordb promote` refuses. Service resumed when the site returned |
