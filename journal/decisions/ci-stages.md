@@ -52,8 +52,8 @@ The suite later grew to 26 minutes, and `go test ./...` to 9 minutes on 2 cores.
 
 The fault tests are now the longest package: 1,150 s with the race detector on a busy host, four clusters at a time.
 
-## Six clusters at a time
+## Five clusters at a time
 
-With sites, promotion and several stores, the stage of the cluster tests passed 30 minutes. One such run shared its host with other work, at a load average of 60 to 110, and no test failed for lack of
-CPU time. So a cluster with the race detector now reserves five CPUs instead of eight, and 32 cores admit six. The stage also no longer waits for the unit tests with the race detector,
-whose last package ran alone for four minutes. No test, limit or load changed.
+With sites, promotion and several stores, the stage of the cluster tests passed 30 minutes. In that run, a cluster of the fault tests with the race detector used about four cores of the eight that it
+reserved. It now reserves six, so 32 cores admit five. Reserving five would leave no slack: when other work raised the load average to 170, three subscribers missed their 30 s by up to 4.3 s.
+The stage also no longer waits for the unit tests with the race detector, whose last package ran alone for four minutes. No test, limit or load changed.

@@ -17,7 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 )
 
-// The CPUs that a cluster and its clients need. The race detector adds one.
+// The CPUs that a cluster and its clients need. The race detector adds a half.
 const (
 	LightLoadCPUCount = 2
 	FullLoadCPUCount  = 4
@@ -53,7 +53,7 @@ func ReserveCPUs(t *testing.T, cpuCount int) {
 
 func reserveMachineCPUs(cpuCount int) (fileLocks, error) {
 	if buildinfo.HasRaceDetector() {
-		cpuCount++
+		cpuCount += cpuCount / 2
 	}
 	return machineCPUs.reserve(cpuCount)
 }
