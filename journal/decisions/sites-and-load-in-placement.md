@@ -60,3 +60,9 @@ Noise of 5% in the rates then moved nothing. The cost of the early rate is that 
 
 Each handoff waited up to 500 ms for the end of congestion, which gave 76 ranges a second on 256 nodes. A plan now has eight such waits, whatever its size.
 The effect on 256 nodes has not been measured. The plan for 32 nodes that join 256 takes 0.2 s to compute.
+
+## A paused replica shortened the normal round trip
+
+On real processes with sites 4, 70 and 70 ms apart, three pauses of the far site left it reported as `node_late` 25 s later. In the simulation, one pause of one replica took all ranges from the nodes of its site.
+A replica measures in its run time, which omits a pause. The echoes that waited for it therefore showed too short a round trip, and the minimum kept that for 30 to 60 s.
+The minimum now uses the reported peaks of 100 to 200 ms, which include a round trip from before the pause. `TestScenarioPausedReplicaKeepsTheDistances` checks it.

@@ -96,3 +96,15 @@ func TestScenarioStandbysTakeOver(t *testing.T) {
 		c.requireOwnersBySite([3]int{4, 4, 0})
 	})
 }
+
+// A replica measures in its run time, so its first round trips after a pause are too short.
+func TestScenarioPausedReplicaKeepsTheDistances(t *testing.T) {
+	runSiteScript(t, MakeThreeSites(80*ms, 80*ms, 80*ms), func(c *Cluster) {
+		c.Replicas[0].Pause(time.Second)
+		c.Sleep(8 * time.Second)
+		if sealCount := c.counts["sealed journals"]; sealCount > 0 {
+			c.Fail("the pause of a replica seals no node", "seals=%d", sealCount)
+		}
+		c.requireOwnersBySite([3]int{4, 4, 4})
+	})
+}

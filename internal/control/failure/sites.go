@@ -25,7 +25,8 @@ func (d *Detector) collectReports(reports map[cluster.ReplicaID]*pb.WatchWriters
 		site := replica.Location.GetSite()
 		for _, lag := range report.GetLags() {
 			if n := d.nodesByID[cluster.JournalID(lag.Journal)]; n != nil {
-				d.roundTrips.Record(d.time, n.site, site, time.Duration(lag.Current))
+				// Current is too short for one round trip after a pause of the replica, and the normal round trip is a minimum.
+				d.roundTrips.Record(d.time, n.site, site, time.Duration(lag.Peak))
 				n.reported = append(n.reported, reportedLag{lag, site})
 			}
 		}

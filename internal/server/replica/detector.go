@@ -120,7 +120,7 @@ func (d *detector) update(getState func() *cluster.State, replica cluster.Replic
 		d.report, d.publishedAt, d.longestSync = report, now, 0
 		d.typicalRate = getTypicalRate(report)
 		for _, lag := range report.Lags {
-			d.roundTrips.Record(now, site, d.state.Journals[cluster.JournalID(lag.Journal)].Location.GetSite(), time.Duration(lag.Current))
+			d.roundTrips.Record(now, site, d.state.Journals[cluster.JournalID(lag.Journal)].Location.GetSite(), time.Duration(lag.Peak))
 		}
 		d.published.Notify()
 	}
