@@ -16,18 +16,39 @@ Each figure is one seed. The real fault is the loss of a host 5 s after that of 
 | C. At most 4 times the lag of the remaining owners, without a reset | 6 | **195** | 137 | 0.7; 1.9 s | 396 ms |
 | D. B, at most 8 times the lag of two hosts, sealed nodes included | At most 6 | 4 to 10 | 14 to 17 | 6.7; **25 s** | 392 to 429 ms |
 | E. D, up to 4 s instead of 10 s | At most 6 | 8, 11 | 45, 49 | 6.7; 9.2 s | Within the test's 600 ms |
+| F. E, but a takeover counts only once its node has returned | **7** | 10, 11 | 46, 58 | 5.1; 11.7 s | See below |
+| G. E, but hosts that are still down add no lag, and raise k to at most 1 | At most 6 | 9, 11 | 47, 53 | 4.3; 8.7 s | See below |
 
 - A also failed `TestEpisodesOfRandomFaultsStayWithinTheStallBound`, with 581 ms. It cannot tell a lost rack from five false suspicions.
 - B passed every test of real faults that ran. But it resets only without any lag, so under a heavy and harmless load each real fault would quadruple the wait for the next. That is argued, not measured.
 - C was meant to repair that. It failed because a seal removes its node from the owners, so the longest lags never count.
 - D keeps them for 2 s. Its first version sealed 8 of 12 nodes at the start of one run: the first takeover preceded any shared lag, and the reset forgot it.
-- E is kept. D came within 5 s of the promised bound on a stall.
+- D came within 5 s of the promised bound on a stall. E lowered the maximum for that reason, and the limit of `TestScenarioSaturationCausesFewSeals` rose from 30 to 70 seals with it.
+- G is kept. E delayed real faults, and F exceeded the 6 seals of `TestScenarioSealsEndWhileEveryOwnerIsLate`.
 
 A and B are in the commit "Try two cluster-wide backoffs beside the seal budget", and C is in "Try a backoff that is limited by the lags of the remaining owners".
 
+## Real faults in quick succession
+
+E counted each takeover at once, and withdrew it if the node had not returned after 4 s. The table's real fault came after 5 s, which hid the effect.
+Within those 4 s, the backoff prolonged the lag of the next failed host, and that lag raised the limit on the backoff.
+
+These are the worst write stalls of 10 nodes on real processes, which SIGSTOP paused. Each figure is one run on a busy host, with one small writer.
+
+| Faults | Release 0.4.0 | E | F | G |
+| --- | --- | --- | --- | --- |
+| Four hosts together, and a fifth 0.7 s later | 523 ms | 445 ms | 146 ms | 154 ms |
+| Five hosts, 0.8 s apart | 521 ms | **1,633 ms** | 132 ms | 144 ms |
+| The same, but each resumes after 1.5 s | 498 ms | Not run | 436 ms | 139 ms |
+
+In 0.4.0, the fifth host exceeded the seal budget, and waited for the replicas' timeout.
+G has one cost that F lacks: two hosts that fail together soon after an earlier fault wait 300 ms longer.
+`TestScenarioSuccessiveFaults` has these cases.
+
 ## Cost
 
-Fewer seals mean longer waits for the nodes that stay. The simulation flatters the old design there, because its takeovers use no processor time and a node without ranges never pauses.
+Fewer seals mean longer waits for the nodes that stay. With pauses of up to 3 s, G has less than half the seals of the budget, but its worst stall is 8.7 s instead of 2.4 s.
+A real fault during such pauses also waits for the backoff, for up to 4 s. The simulation flatters the old design there, because its takeovers use no processor time and a node without ranges never pauses.
 On real saturated hosts, the takeovers were the cause of stalls of over a minute. The backoff has not yet been measured on those.
 
 No hard limit on the number of seals remains, apart from the comparison with the median node. The first stalls of a saturation are still sealed, because they look like failures.

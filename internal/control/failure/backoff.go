@@ -1,7 +1,6 @@
 package failure
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 )
 
 // backoff raises every tolerance while takeovers do not end the lags. On saturated hosts, each one would cause the next.
-// It ends with those lags, so a later real fault does not wait for it. journal/decisions/detector-backoff.md has the measurements.
+// Hosts that stay down raise it by at most one step. journal/decisions/detector-backoff.md has the measurements.
 type backoff struct {
 	takeoverCount int
 	// sharedLag is zero or at least minSharedLag.
@@ -37,10 +36,16 @@ type backoff struct {
 }
 
 func (b *backoff) update(now time.Time, elapsed time.Duration, state *cluster.State, nodes []*node) {
-	b.sharedLag = b.measureSharedLag(elapsed, nodes)
-	if b.sharedLag == 0 {
+	b.recordLags(elapsed, nodes)
+	if b.getSharedLag(func(cluster.Location) bool { return true }) == 0 {
 		b.recoveredState = state
 	}
+	// The lag of a host that has not returned from its seal may be a real fault, which must not delay the next takeover.
+	isOpen := map[cluster.Location]bool{}
+	for _, n := range nodes {
+		isOpen[n.domain] = true
+	}
+	b.sharedLag = b.getSharedLag(func(host cluster.Location) bool { return isOpen[host] })
 	b.takeoverCount = b.countTakeovers(now, state, nodes)
 }
 
@@ -52,8 +57,7 @@ func (b *backoff) getDuration(takeoverCount int) (duration time.Duration) {
 	return duration
 }
 
-// measureSharedLag returns the second highest of the hosts' recent lags.
-func (b *backoff) measureSharedLag(elapsed time.Duration, nodes []*node) time.Duration {
+func (b *backoff) recordLags(elapsed time.Duration, nodes []*node) {
 	if b.hostLags == nil {
 		b.hostLags = map[cluster.Location]*peakWindow[time.Duration]{}
 	}
@@ -67,28 +71,41 @@ func (b *backoff) measureSharedLag(elapsed time.Duration, nodes []*node) time.Du
 			}
 		}
 	}
-	var highest, second time.Duration
-	for _, window := range b.hostLags {
-		window.add(elapsed, 0)
-		lag := window.getPeak()
-		highest, second = max(highest, lag), max(second, min(highest, lag))
+	for host, window := range b.hostLags {
+		if window.add(elapsed, 0); window.getPeak() == 0 {
+			delete(b.hostLags, host)
+		}
 	}
-	maps.DeleteFunc(b.hostLags, func(_ cluster.Location, window *peakWindow[time.Duration]) bool { return window.getPeak() == 0 })
+}
+
+// getSharedLag returns the second highest of the recent lags of the included hosts.
+func (b *backoff) getSharedLag(isIncluded func(cluster.Location) bool) time.Duration {
+	var highest, second time.Duration
+	for host, window := range b.hostLags {
+		if isIncluded(host) {
+			lag := window.getPeak()
+			highest, second = max(highest, lag), max(second, min(highest, lag))
+		}
+	}
 	return second
 }
 
-// countTakeovers counts those on suspicion since the cluster last recovered, unless they have proved to be real faults.
+// countTakeovers counts those on suspicion since the cluster last recovered, once their nodes have returned.
+// Those whose nodes may still return can be real faults, so they raise the count to at most 1.
 // One of the last recoveryTime always counts, because the first stall of a saturation precedes any shared lag.
 func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*node) (takeoverCount int) {
 	var starts []time.Time
+	minCount := 0
 	for _, quarantine := range state.Quarantines {
 		if !quarantine.IsSuspicion || (b.precedesRecovery(quarantine) && now.Sub(quarantine.Start).Abs() >= recoveryTime) {
 			continue
 		}
 		deadline := quarantine.Start.Add(maxReturnTime)
 		hasReturned := func(n *node) bool { return n.journal.Node == quarantine.Node && n.openedAt.Before(deadline) }
-		if now.Before(deadline) || slices.ContainsFunc(nodes, hasReturned) {
+		if slices.ContainsFunc(nodes, hasReturned) {
 			starts = append(starts, quarantine.Start)
+		} else if now.Before(deadline) {
+			minCount = 1
 		}
 	}
 	slices.SortFunc(starts, time.Time.Compare)
@@ -98,7 +115,7 @@ func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*n
 			takeoverCount, takeoverStart = takeoverCount+1, start
 		}
 	}
-	return takeoverCount
+	return max(takeoverCount, minCount)
 }
 
 // precedesRecovery compares no times of different coordinators.
