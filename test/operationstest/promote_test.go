@@ -5,6 +5,7 @@ package operationstest
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,15 +13,26 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/clusterstatus"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/control/promotion"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+const (
+	// statusPollInterval limits the load of the polling, because each status probes every server.
+	statusPollInterval   = 250 * time.Millisecond
+	statusRequestTimeout = 10 * time.Second
 )
 
 var promoteCommandPattern = regexp.MustCompile("`phasordb (promote[^`]*)`")
@@ -32,12 +44,26 @@ func (c *testCluster) listSiteNames(site int, roles ...localcluster.Role) (names
 	return names
 }
 
-// fetchStatusFrom runs the status command against one server. The status is empty if that does not answer.
-func (c *testCluster) fetchStatusFrom(name string) (status series.ClusterStatus) {
-	if output, err := c.RunCommand(c.t.Context(), "status", "--json", "--url", "http://"+c.GetProcess(name).Address()); err == nil {
-		require.NoError(c.t, json.Unmarshal([]byte(output), &status))
-	}
-	return status
+// waitForStatus polls the status of the server name until isExpected accepts it.
+func (c *testCluster) waitForStatus(name, description string, isExpected func(*series.ClusterStatus) bool) {
+	c.t.Helper()
+	service := transport.NewClient(transport.NewDialer(nil, ""), c.GetProcess(name).Address(), pbconnect.NewStatusServiceClient)
+	var status *series.ClusterStatus
+	var err error
+	defer func() {
+		if c.t.Failed() {
+			c.t.Logf("the last status of %s is %+v, with the error %v", name, status, err)
+		}
+	}()
+	waitUntil(c.t, description, func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), statusRequestTimeout)
+		defer cancel()
+		if status, err = clusterstatus.Fetch(ctx, service); err == nil && isExpected(status) {
+			return true
+		}
+		time.Sleep(statusPollInterval)
+		return false
+	})
 }
 
 // waitForPromoteCommand returns the arguments of the command that the status of the server name prints.
@@ -46,11 +72,13 @@ func (c *testCluster) waitForPromoteCommand(name string, needsAttestation bool) 
 	waitUntil(c.t, "the status of "+name+" has the command", func() bool {
 		output, _ := c.RunCommand(c.t.Context(), "status", "--url", "http://"+c.GetProcess(name).Address())
 		commands := promoteCommandPattern.FindAllStringSubmatch(output, -1)
-		if len(commands) != 1 {
-			return false
+		if len(commands) == 1 {
+			if arguments = strings.Fields(commands[0][1]); slices.Contains(arguments, "--attest") == needsAttestation {
+				return true
+			}
 		}
-		arguments = strings.Fields(commands[0][1])
-		return slices.Contains(arguments, "--attest") == needsAttestation
+		time.Sleep(statusPollInterval)
+		return false
 	})
 	return arguments
 }
@@ -66,14 +94,7 @@ func (c *testCluster) promote(writes *load, arguments []string) {
 
 func (c *testCluster) waitForTolerances(name string, voterCount int, expected ...series.Outcome) {
 	c.t.Helper()
-	var status series.ClusterStatus
-	defer func() {
-		if c.t.Failed() {
-			c.t.Logf("tolerances %+v, voters %+v, problems %+v", status.Tolerances, status.Voters, status.Problems)
-		}
-	}()
-	waitUntil(c.t, "the status has the expected tolerances", func() bool {
-		status = c.fetchStatusFrom(name)
+	c.waitForStatus(name, "the status has the expected tolerances", func(status *series.ClusterStatus) bool {
 		hasOutcome := func(actual series.Tolerance, expected series.Outcome) bool { return actual.Outcome == expected }
 		return len(status.Voters) == voterCount && slices.EqualFunc(status.Tolerances, expected, hasOutcome)
 	})
@@ -140,7 +161,7 @@ func TestPromoteInTwoSites(t *testing.T) {
 	c.Apply(c.Wipe, c.listSiteNames(1, localcluster.RoleJournal)[0], c.listSiteNames(1, localcluster.RoleCoordinator)[0])
 	c.Apply(c.Restart, second...)
 	waitForBothSites(first[0])
-	waitUntil(t, "the cluster is healthy", func() bool { return c.fetchStatusFrom(first[0]).Healthy })
+	c.waitForStatus(first[0], "the cluster is healthy", func(status *series.ClusterStatus) bool { return status.Healthy })
 	writes.verify()
 }
 
@@ -201,8 +222,11 @@ func TestSitesThatWereBothPromotedAreNotMerged(t *testing.T) {
 		c.waitForLogEntry(name, "promoted separately")
 	}
 	waitUntil(t, "the status reports both promotions", func() bool {
-		problems := c.fetchStatusFrom(localcluster.NodeName(1)).Problems
-		return len(problems) > 0 && problems[0].Code == "promoted_twice"
+		var status series.ClusterStatus
+		if output, err := c.RunCommand(t.Context(), "status", "--json", "--url", c.GetProcess(localcluster.NodeName(1)).HTTPURL); err == nil {
+			require.NoError(t, json.Unmarshal([]byte(output), &status))
+		}
+		return len(status.Problems) > 0 && status.Problems[0].Code == "promoted_twice"
 	})
 	_, err = c.runCommand("promote", "--attest")
 	require.ErrorContains(t, err, "promoted separately")
@@ -218,4 +242,80 @@ func TestSitesThatWereBothPromotedAreNotMerged(t *testing.T) {
 	c.Apply(c.Restart, firstServers...)
 	c.waitForTolerances(second[0], 6, series.OutcomeContinues, series.OutcomeNeedsOperator, series.OutcomeLosesData)
 	writes.verify()
+}
+
+// The first promotion ends while its only voter runs alone, and the second one continues without that member.
+func TestPromoteAgainWithoutThePromotedCoordinator(t *testing.T) {
+	c := startCluster(t, localcluster.Config{CoordinatorCount: 6, NodeCount: 1, RangeCount: 8})
+	names := c.ListNames(localcluster.RoleCoordinator)
+	dialMember := func(name string) *clientv3.Client {
+		member, err := clientv3.New(clientv3.Config{Endpoints: []string{c.GetProcess(name).GetFlag("--etcd-listen")}})
+		require.NoError(t, err)
+		t.Cleanup(func() { member.Close() })
+		return member
+	}
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), nil))
+	require.NoError(t, err)
+	defer store.Close()
+	c.Apply(c.Kill, names[3:]...)
+	request := &pb.PromotionRequest{Promotion: 1, IsMinority: true}
+	var survivors []configstore.CoordinatorAnswer
+	waitUntil(t, "three survivors are fenced", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		survivors = slices.DeleteFunc(store.DescribeCoordinators(ctx), func(answer configstore.CoordinatorAnswer) bool {
+			if answer.Report.IsRunning {
+				_ = answer.Fence(t.Context(), request) // The next poll repeats a failed call.
+			}
+			return answer.Report.Fence == 0
+		})
+		return len(survivors) == 3
+	})
+	promoted := survivors[0].Report.Name
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == promoted })
+	c.Apply(c.Kill, others[:2]...)
+	waitUntil(t, promoted+" accepts the promotion", func() bool { return survivors[0].Promote(t.Context(), request) == nil })
+	c.waitForLogEntry(promoted, "continues as the only voter")
+	putKey(t, dialMember(promoted), "/test/first", "committed")
+	c.Apply(c.Kill, promoted)
+
+	c.Apply(c.Restart, others...)
+	waitUntil(t, "the second promotion succeeds", func() bool {
+		_, err := c.runCommand("promote", "--attest")
+		return err == nil
+	})
+	c.waitUntilHealthy(others...)
+	putKey(t, dialMember(others[1]), "/test/last", "committed")
+
+	// A restarted member must join the second promotion, although the first one runs again.
+	c.Apply(c.Restart, promoted)
+	c.waitUntilHealthy(promoted)
+	c.Apply(c.Kill, others[0])
+	c.Apply(c.Restart, others[0])
+	c.waitUntilHealthy(others[0])
+	checkLastKey := func(name string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		stored, err := dialMember(name).Get(ctx, "/test/last")
+		if err == nil && len(stored.Kvs) == 0 {
+			return fmt.Errorf("%s lacks the committed key", name)
+		}
+		return err
+	}
+	require.NoError(t, checkLastKey(others[0]))
+	t.Run("KnownIssueOutdatedVoterServes", func(t *testing.T) {
+		expectedfailure.RequireFailure(t, checkLastKey(promoted), "lacks the committed key")
+	})
+	waitUntil(t, "the status reports both promotions", func() bool {
+		output, _ := c.RunCommand(t.Context(), "status", "--json", "--url", c.URL())
+		return strings.Contains(output, "promoted_twice")
+	})
+
+	c.Apply(c.Kill, promoted)
+	c.Apply(c.Wipe, promoted)
+	c.Apply(c.Restart, promoted)
+	c.waitUntilHealthy(promoted)
+	c.waitForStatus(others[0], "six voters run", func(status *series.ClusterStatus) bool {
+		return len(status.Voters) == 6 && !slices.ContainsFunc(status.Voters, func(voter series.VoterStatus) bool { return voter.State != series.VoterRunning })
+	})
 }

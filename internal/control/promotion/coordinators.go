@@ -22,6 +22,8 @@ type CoordinatorPlan struct {
 	Survivors []*pb.CoordinatorReport
 	// IsMinority means that the other voters could be promoted too.
 	IsMinority bool
+	// HasFence means that a promotion has stopped a survivor, and may have promoted a member that does not answer now.
+	HasFence bool
 	// Restarted names the survivors that the proof needs, although they have restarted since they last voted.
 	Restarted []string
 }
@@ -41,6 +43,7 @@ func PlanCoordinators(reports []*pb.CoordinatorReport) (*CoordinatorPlan, error)
 	plan := &CoordinatorPlan{Survivors: voters, Newest: slices.MaxFunc(voters, func(a, b *pb.CoordinatorReport) int {
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 	})}
+	plan.HasFence = slices.ContainsFunc(voters, func(report *pb.CoordinatorReport) bool { return report.Fence != 0 })
 	needsRestarted := false
 	for _, membership := range plan.Newest.Memberships {
 		survivors := slices.DeleteFunc(slices.Clone(voters), func(report *pb.CoordinatorReport) bool { return !membership.HasVoter(report.Member) })
@@ -128,7 +131,8 @@ func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor
 		}
 	}
 	// A refusal after the fences would keep the survivors from voting when the others return.
-	if _, err := p.planCoordinators(survivors); err != nil {
+	firstPlan, err := p.planCoordinators(survivors)
+	if err != nil {
 		return err
 	}
 	request := &pb.PromotionRequest{Promotion: p.id}
@@ -144,7 +148,8 @@ func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor
 	if err != nil {
 		return fmt.Errorf("after the coordinators had stopped voting: %w", err)
 	}
-	request.IsMinority = plan.IsMinority
+	// Without an ID of its own, this history would be an ancestor of an interrupted promotion's, and its members would join that.
+	request.IsMinority = plan.IsMinority || firstPlan.HasFence
 	newest := slices.DeleteFunc(survivors, func(next survivor) bool { return next.Report != plan.Newest })
 	if err := p.runStep(ctx, "promote", newest, etcd.Coordinator.Promote, request, (*pb.CoordinatorReport).GetIsRunning); err != nil {
 		return err
