@@ -50,6 +50,16 @@ Five of those seconds are waits for servers that do not answer.
 | A coordinator's status listed five unreachable voters | Its `--etcd` defaults to its own member | The status and the command also ask the voters that etcd lists. |
 | A client would never have found the survivor | The routes named only owners, and all of those can be in one site. I found that by reading, after the tests had passed with the URLs of every node. | The routes name three nodes of each site. The test now gives the client one URL, and drains the other site. |
 
+## Later tests on real processes
+
+| Case | Result |
+| --- | --- |
+| A packet filter between two running sites, with `phasordb collect`. Both reached both object stores | The command took 11 s. The former side acknowledged no import, and every frame was read back after the return. |
+| The command was killed after the fence or after the promotion, each also with a coordinator | Repeating it worked, with `--attest` after a restart. One repetition at once reported too few survivors, and the next succeeded. |
+| Both sites were promoted, each with its own object store | The one that kept running exported only its own history. The other answered 503 after a restart in isolation, because it waits for the absent coordinators. |
+| A majority repeated an interrupted promotion without the promoted coordinator, which returned later | A restarted member joined the outdated one, because only that had a promotion ID, and lost a committed key. A promotion that finds a fence now adds an ID. |
+| A paused site resumed, with the race detector at a load average of 170 | Its coordinators exited instead of joining, so a supervisor would have had to restart them. Probably all probes of 500 ms timed out. That is neither confirmed nor changed. |
+
 ## Limits
 
 - While one coordinator rejoins, three of the five voters can be in one site. The command then refuses, and a restore is needed.
