@@ -42,7 +42,11 @@ func (c *testCluster) startDelayingProxy() *delayingProxy {
 		p.nodes[index] = httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: process.Address()})
 	}
 	routes, mux := c.fetchRoutes(), http.NewServeMux()
-	server := httptest.NewServer(mux)
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols) // Those of a node. Administrative calls use HTTP/2 for its keepalives.
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
 	c.t.Cleanup(server.Close)
 	for _, owner := range routes.Owners {
 		owner.Address = server.Listener.Addr().String()
