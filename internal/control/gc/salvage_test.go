@@ -3,6 +3,7 @@
 package gc_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -50,6 +51,9 @@ func TestSalvageOutlastsCollectionAndImports(t *testing.T) {
 			c.requireNoError(apply(process.Name))
 		}
 	}
+	readyContext, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	c.requireNoError(c.WaitUntilReady(readyContext))
 	require.Eventually(t, func() bool { return len(listObjects(true)) == 0 }, waitTimeout, waitTimeout/600)
 	files, err := filepath.Glob(filepath.Join(c.objectDirectory, prefix, "*.parquet"))
 	c.requireNoError(err)
