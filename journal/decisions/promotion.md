@@ -65,3 +65,8 @@ Five of those seconds are waits for servers that do not answer.
 - While one coordinator rejoins, three of the five voters can be in one site. The command then refuses, and a restore is needed.
 - Two sides that were both promoted are detected only when they reach each other, or share an object store. Until then, a client that reaches both can write to both.
 - The return reopens one journal at a time, so it takes longer with many nodes. Raising the quorum of an open journal would be faster, and needs a joint quorum. It was not built.
+
+## A repeated second step
+
+A full run of the tests found a promoted coordinator that waited for all five others. The step of a promotion stops the server that carries its reply, so a caller can repeat a call that has succeeded.
+That restarted the only voter, and after its fence was cleared, it was an ordinary restarted member. The log of the failure was cut off, but sending the call twice makes the test fail too. A repeated call now has no effect.

@@ -277,6 +277,10 @@ func TestPromoteAgainWithoutThePromotedCoordinator(t *testing.T) {
 	waitUntil(t, promoted+" accepts the promotion", func() bool { return survivors[0].Promote(t.Context(), request) == nil })
 	c.waitForLogEntry(promoted, "continues as the only voter")
 	putKey(t, dialMember(promoted), "/test/first", "committed")
+	// A repeated call, as after a lost reply, must not restart the only voter.
+	waitUntil(t, promoted+" accepts the repetition", func() bool { return survivors[0].Promote(t.Context(), request) == nil })
+	time.Sleep(time.Second)
+	putKey(t, dialMember(promoted), "/test/first", "repeated")
 	c.Apply(c.Kill, promoted)
 
 	c.Apply(c.Restart, others...)

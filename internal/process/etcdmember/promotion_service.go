@@ -28,7 +28,7 @@ func (v *supervisor) registerService(server *grpc.Server) {
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: etcd.PromotionServiceName, Methods: []grpc.MethodDesc{
 		describePromotionMethod(etcd.DescribeMethod, func(*pb.PromotionRequest) (*pb.CoordinatorReport, error) { return v.describe(), nil }),
 		describePromotionMethod(etcd.FenceMethod, v.queueStep(v.fence)),
-		describePromotionMethod(etcd.PromoteMethod, v.queueStep(v.promote)),
+		describePromotionMethod(etcd.PromoteMethod, v.queuePromotion),
 	}}, nil)
 }
 
@@ -58,6 +58,21 @@ func (v *supervisor) queueStep(step func(*pb.PromotionRequest) error) promotionH
 			return nil, status.Error(codes.Unavailable, "another step of a promotion is waiting")
 		}
 	}
+}
+
+// queuePromotion ignores a repeated call, whose first reply can end with the server. It would
+// restart the only voter, which would then wait for the other members as after any restart.
+func (v *supervisor) queuePromotion(request *pb.PromotionRequest) (*pb.CoordinatorReport, error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if request.Promotion != 0 && request.Promotion == v.acceptedPromotion {
+		return &pb.CoordinatorReport{}, nil
+	}
+	report, err := v.queueStep(v.promote)(request)
+	if err == nil {
+		v.acceptedPromotion = request.Promotion
+	}
+	return report, err
 }
 
 func (v *supervisor) describe() *pb.CoordinatorReport {

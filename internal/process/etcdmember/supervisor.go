@@ -45,6 +45,8 @@ type supervisor struct {
 	hasVoted bool
 	// isPromoted lets the member resume from its fenced disk. It does not outlast the process.
 	isPromoted bool
+	// acceptedPromotion is the ID of the second step that is queued or has succeeded since the last fence, or 0.
+	acceptedPromotion uint64
 	// storedReport describes the disk while the member waits, and is nil for an empty or damaged one.
 	storedReport *pb.CoordinatorReport
 }
@@ -189,7 +191,7 @@ func (v *supervisor) fence(request *pb.PromotionRequest) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	slog.Warn("the etcd member has stopped voting for a promotion")
-	v.isPromoted, v.storedReport = false, readStoredReport(v.config.DataDirectory)
+	v.isPromoted, v.acceptedPromotion, v.storedReport = false, 0, readStoredReport(v.config.DataDirectory)
 	return v.saveRecord(promotionRecord{Promotions: v.record.Promotions, Fence: request.Promotion})
 }
 
@@ -198,6 +200,7 @@ func (v *supervisor) promote(request *pb.PromotionRequest) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	record := v.record
+	v.acceptedPromotion = 0
 	if record.Fence != request.Promotion || readStoredReport(v.config.DataDirectory) == nil {
 		return fmt.Errorf("the member has the fence %016x, expected %016x and an intact disk", record.Fence, request.Promotion)
 	}
@@ -212,6 +215,6 @@ func (v *supervisor) promote(request *pb.PromotionRequest) error {
 		return fmt.Errorf("remove the other members from the log: %w", err)
 	}
 	slog.Warn("the etcd member has the newest surviving log, and continues as the only voter until the others have joined")
-	v.isPromoted = true
+	v.isPromoted, v.acceptedPromotion = true, request.Promotion
 	return nil
 }
