@@ -57,3 +57,4 @@ The fault tests are now the longest package: 1,150 s with the race detector on a
 With sites, promotion and several stores, the stage of the cluster tests passed 30 minutes. In that run, a cluster of the fault tests with the race detector used about four cores of the eight that it
 reserved. It now reserves six, so 32 cores admit five. Reserving five would leave no slack: when other work raised the load average to 170, three subscribers missed their 30 s by up to 4.3 s.
 The stage also no longer waits for the unit tests with the race detector, whose last package ran alone for four minutes. No test, limit or load changed.
+On an otherwise almost idle host, that stage then took 1,087 s, and the whole run about 22 minutes. The goal of 20 is still missed.

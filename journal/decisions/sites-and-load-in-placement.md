@@ -66,3 +66,11 @@ The effect on 256 nodes has not been measured. The plan for 32 nodes that join 2
 On real processes with sites 4, 70 and 70 ms apart, three pauses of the far site left it reported as `node_late` 25 s later. In the simulation, one pause of one replica took all ranges from the nodes of its site.
 A replica measures in its run time, which omits a pause. The echoes that waited for it therefore showed too short a round trip, and the minimum kept that for 30 to 60 s.
 The minimum now uses the reported peaks of 100 to 200 ms, which include a round trip from before the pause. `TestScenarioPausedReplicaKeepsTheDistances` checks it.
+
+## The first runs with 64 nodes
+
+Each of these is one run on 32 cores, and none is diagnosed. The design had been tested on real processes with at most 10 nodes.
+
+- `fleet-sites` lost nothing, but writes stalled for 21 s from 6 s after the return of the site. It counted 79 takeovers, where the faults account for 36. The p99 before the first fault was 3.0 s.
+- `substations-1000-keys-host` needed 19 cores, against 22 for an earlier commit without keys. So keys have not removed the cost of 1,000 TLS connections that each send 120 frames a second.
+- One of three runs of `peer` replayed 181 MiB without a takeover, stalled at 3.6 s, and reached 53 instead of 81 to 90 M points/s. Rates now count after 4 s, which is the suspect.
