@@ -69,8 +69,10 @@ The minimum now uses the reported peaks of 100 to 200 ms, which include a round 
 
 ## The first runs with 64 nodes
 
-Each of these is one run on 32 cores, and none is diagnosed. The design had been tested on real processes with at most 10 nodes.
+These ran on 32 cores, and none is diagnosed. The design had been tested on real processes with at most 10 nodes.
 
 - `fleet-sites` lost nothing, but writes stalled for 21 s from 6 s after the return of the site. It counted 79 takeovers, where the faults account for 36. The p99 before the first fault was 3.0 s.
+  A second run on another host stalled for 6.4 s, with 18 further seals. They began 4 s after the site's start and 1 s after the first handoffs that followed it, and most gave a long round trip or slow commits as the reason.
+  The catch-up of two replicas, the handoffs and the emulated links then share one host, so saturation is a suspect. That run also had an etcd election in its first seconds, without a fault.
 - `substations-1000-keys-host` needed 19 cores, against 22 for an earlier commit without keys. So keys have not removed the cost of 1,000 TLS connections that each send 120 frames a second.
 - One of three runs of `peer` replayed 181 MiB without a takeover, stalled at 3.6 s, and reached 53 instead of 81 to 90 M points/s. Rates now count after 4 s, which is the suspect.
