@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"strconv"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
@@ -36,6 +37,7 @@ func writeDemoFleet(ctx context.Context, c *client.Client) error {
 	streams := make([]series.Stream, len(channels))
 	for index, channel := range channels {
 		streams[index] = channel.Stream
+		streams[index].Tags["rate"] = strconv.Itoa(demoRateHz)
 		if quantity := demoQuantities[path.Base(channel.Stream.Name)[0]]; quantity != "" {
 			streams[index].Tags["quantity"] = quantity
 		}

@@ -186,7 +186,7 @@ func TestPageOfANode(t *testing.T) {
 		writePoints(t, connection, stream, []int64{time.Now().UnixNano()}, []float64{2})
 		explorer.waitForText(".readout", "min 1 .* max 2 .* 2 points$")
 		failureEvent := `\d\d:\d\d:\d\d\S*\s+failure\s+` + victim + `\s+it exited, or sends nothing to a majority of its journal group\s+[1-9]\d`
-		status.waitForText("#events", failureEvent)
+		status.waitForText("#cluster-events", failureEvent)
 		status.waitForText("#summary", `Nodes\s+2\s(?s:.*)64 / 64`)
 		status.waitForText("#health", "^1 node down$")
 		status.waitForText("#nodes", victim+`\s+\S+(\s+–){3}\s+down`)
@@ -201,7 +201,7 @@ func TestPageOfANode(t *testing.T) {
 		explorer.waitForText("#explorer-error", "^$")
 		explorer.waitForText(".readout", "2 points$")
 
-		status.waitForText("#events", `(?s)handoff\s[^\n]*\s+the coordinators rebalanced.*failure\s+`+survivor.Name)
+		status.waitForText("#cluster-events", `(?s)handoff\s[^\n]*\s+the coordinators rebalanced.*failure\s+`+survivor.Name)
 		isThirdNode := func(node localcluster.Process) bool { return node.Name != victim && node.Name != survivor.Name }
 		stopped := nodes[slices.IndexFunc(nodes, isThirdNode)].Name
 		if err := cluster.Terminate(stopped); err != nil {
@@ -210,9 +210,9 @@ func TestPageOfANode(t *testing.T) {
 		killNode(cluster.Processes(localcluster.RoleJournal)[0].Name)
 		killNode(cluster.Processes(localcluster.RoleCoordinator)[0].Name)
 		status.perform(chromedp.Reload())
-		status.waitForText("#events", `failure\s+replica `)
-		status.waitForText("#events", `failure\s+coordinator `)
-		status.waitForText("#events", `(?s)leave\s+`+stopped+`.*handoff\s+`+stopped+`\s+it is draining\s+[1-9].*`+failureEvent)
+		status.waitForText("#cluster-events", `failure\s+replica `)
+		status.waitForText("#cluster-events", `failure\s+coordinator `)
+		status.waitForText("#cluster-events", `(?s)leave\s+`+stopped+`.*handoff\s+`+stopped+`\s+it is draining\s+[1-9].*`+failureEvent)
 	})
 }
 
@@ -258,7 +258,7 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	current := lastReply.Load().(string)
 	replies <- `{"stale": true, "down_coordinators": ["host:2"], ` + current[1:]
 	page.waitForText("#summary", `(?s)Unknown\s+Last reply of the config store \d+ s ago.*an unknown number down`)
-	page.waitForText("#events", "^Unknown")
+	page.waitForText("#cluster-events", "^Unknown")
 	page.waitForText("#coordinators", `host:2[\s–]+down`)
 	replies <- current
 	replies <- ""

@@ -67,6 +67,18 @@ export function encodeParameters(parameters) {
 /** @param {Response} response */
 export const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
 
+/**
+ * Returns the messages of the warning headers, and a sentence about those that did not fit.
+ * @param {Response} response
+ */
+function listWarnings(response) {
+  /** @type {(escape: string, code: string) => string} */
+  const unescape = (escape, code) => (code.length > 1 ? String.fromCodePoint(parseInt(code.slice(1), 16)) : escape.slice(1));
+  const messages = Array.from(getWarning(response).matchAll(/"((?:[^"\\]|\\.)*)"/g), ([, text]) => text.replace(/\\(u\w{4}|U\w{8}|x\w{2}|.)/g, unescape));
+  const omittedCount = Number(response.headers.get("Phasordb-Warning-Count")) - messages.length;
+  return [...messages, ...(omittedCount > 0 ? [`and ${omittedCount} more warnings`] : [])];
+}
+
 /** @param {string} warning The result of getWarning. */
 export const warnsOfConflicts = (warning) => warning.startsWith('"conflicting values');
 
@@ -112,7 +124,7 @@ export async function fetchBlob(path, parameters, signal) {
 
 /**
  * Returns a reply in which times and widths are strings, which JSON.parse does not round.
- * Its member warning has the messages of the warning headers.
+ * Its member warning has the warning headers, and warningMessages their sentences.
  * @param {string} path
  * @param {Parameters} parameters
  * @param {AbortSignal} [signal]
@@ -125,6 +137,6 @@ export async function fetchJson(path, parameters, signal) {
   const { response, text } = await (path === "status" ? send() : runQuery(send));
   signal?.throwIfAborted();
   // The pattern cannot match inside a string, where every quote is escaped.
-  const reply = JSON.parse(text.replace(/"(?:times?|width)":(?:\[[^\]]*\]|-?\d+)/g, (member) => member.replace(/-?\d+/g, '"$&"')));
-  return { ...reply, warning: getWarning(response) };
+  const quoted = text.replace(/("(?:time|width|start|end|first|last)":)(-?\d+)/g, '$1"$2"').replace(/"times":\[[^\]]*\]/g, (member) => member.replace(/-?\d+/g, '"$&"'));
+  return { ...JSON.parse(quoted), warning: getWarning(response), warningMessages: listWarnings(response) };
 }

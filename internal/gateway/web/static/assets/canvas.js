@@ -10,8 +10,8 @@ const LINE_WIDTH_PIXELS = 1.25;
 const OUTLINE_WIDTH_PIXELS = 1;
 const BAND_OPACITY = 0.25;
 const OUTLINE_OPACITY = 0.6;
-const FLAG_OPACITY = 0.25;
-const MIN_FLAG_WIDTH_PIXELS = 2;
+const SHADE_OPACITY = 0.25;
+const MIN_SHADE_WIDTH_PIXELS = 2;
 const POINT_RADIUS_PIXELS = 2.5;
 const SHORT_RUN_RADIUS_PIXELS = 1.5;
 const EXTREME_RADIUS_PIXELS = 1;
@@ -44,7 +44,7 @@ export function projectSample(plot, view, sample) {
 }
 
 /**
- * Draws the flagged intervals, then all bands, then all lines, then all markers, so that no band or line covers an extreme.
+ * Draws the flagged and the incomplete intervals, then all bands, then all lines, then all markers, so that no band or line covers an extreme.
  * @param {uPlot} plot
  * @param {Interval} view
  * @param {{trace: Trace, color: string}[]} lines
@@ -66,7 +66,9 @@ export function drawTraces(plot, view, lines) {
   context.rect(-POINT_RADIUS_PIXELS, 0, width + 2 * POINT_RADIUS_PIXELS, height);
   context.clip();
   context.lineJoin = "bevel";
-  shadeFlaggedSamples(plot, view, lines.map(({ trace }) => trace), height);
+  const traces = lines.map(({ trace }) => trace);
+  shadeSamples(plot, view, traces, height, "missingCount", "--muted");
+  shadeSamples(plot, view, traces, height, "flaggedCount", "--warning");
   for (const shape of shapes) drawBand(context, shape);
   for (const shape of shapes) drawLine(context, shape);
   for (const shape of shapes) drawMarkers(context, shape, width);
@@ -74,27 +76,27 @@ export function drawTraces(plot, view, lines) {
 }
 
 /**
- * Shades the times at which any of traces has a bad status word. Consecutive flagged samples form one area.
- * @type {(plot: uPlot, view: Interval, traces: Trace[], height: number) => void}
+ * Shades the times at which a sample of any of traces has the count. Consecutive samples form one area.
+ * @type {(plot: uPlot, view: Interval, traces: Trace[], height: number, count: "flaggedCount" | "missingCount", colorName: string) => void}
  */
-function shadeFlaggedSamples(plot, view, traces, height) {
+function shadeSamples(plot, view, traces, height, count, colorName) {
   const context = plot.ctx;
   /** @param {bigint} time */
   const projectTime = (time) => plot.valToPos(Number(time - view.start), "x");
   context.beginPath();
   for (const { samples, maxDistance } of traces) {
     samples.forEach((sample, index) => {
-      if (!sample.flaggedCount) return;
+      if (!sample[count]) return;
       const next = samples[index + 1];
-      const isContinued = next?.flaggedCount && Number(next.start - sample.start) <= maxDistance;
+      const isContinued = next?.[count] && Number(next.start - sample.start) <= maxDistance;
       const shaded = { start: sample.start, end: isContinued ? next.end : sample.end };
       if (!areOverlapping(shaded, view)) return;
-      const left = projectTime(shaded.start) - MIN_FLAG_WIDTH_PIXELS / 2;
-      context.rect(left, 0, projectTime(shaded.end) + MIN_FLAG_WIDTH_PIXELS / 2 - left, height);
+      const left = projectTime(shaded.start) - MIN_SHADE_WIDTH_PIXELS / 2;
+      context.rect(left, 0, projectTime(shaded.end) + MIN_SHADE_WIDTH_PIXELS / 2 - left, height);
     });
   }
-  context.fillStyle = getThemeColor("--warning");
-  context.globalAlpha = FLAG_OPACITY;
+  context.fillStyle = getThemeColor(colorName);
+  context.globalAlpha = SHADE_OPACITY;
   context.fill();
   context.globalAlpha = 1;
 }

@@ -254,7 +254,7 @@ export function renderCluster(status, staleDetail) {
     summary: createSummary(status, staleDetail), problems: createProblemList([...listProblems(status), ...(status.advisories ?? [])]),
     takeovers: createTakeoverTable(status.takeovers), quarantines: createQuarantineTable(status.quarantines ?? []),
     nodes: createNodeTable(status), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
-    coordinators: createCoordinatorTable(status), events: createEventTable(status),
+    coordinators: createCoordinatorTable(status), "cluster-events": createEventTable(status),
   };
   for (const [id, content] of Object.entries(sections)) {
     // An unchanged section keeps the user's text selection.

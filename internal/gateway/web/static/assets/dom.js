@@ -27,6 +27,17 @@ export const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id))
 export const getDialog = (id) => /** @type {HTMLDialogElement} */ (getElement(id));
 
 /**
+ * Returns the value of the button that closes dialog, or "" if the user cancels it.
+ * @param {HTMLDialogElement} dialog
+ * @returns {Promise<string>}
+ */
+export function showDialog(dialog) {
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue)));
+}
+
+/**
  * Shows message in an element, or hides the element if message is empty.
  * @param {string} id
  * @param {string} message

@@ -9,6 +9,7 @@ import { exportView } from "./export.js";
 import { findMinimumTime, findNextEvent } from "./locate.js";
 import { Panel } from "./panel.js";
 import { MAX_STREAM_COUNT, assignColors, createLiveView, decodeState, encodeState } from "./permalink.js";
+import { choosePower, fetchPhasors } from "./power.js";
 import { describeQuantity } from "./quantities.js";
 import { fetchExtent, fetchTimes, fetchTraces, listIds } from "./queries.js";
 import { StreamSearch } from "./search.js";
@@ -53,8 +54,10 @@ export class Explorer {
   #actionError = "";
   #loadError = "";
   #loadWarning = "";
-  /** @type {{streamId: string, time: bigint, description: string} | undefined} The event for which the view was chosen. */
+  /** @type {{streamId: string, time: bigint} | undefined} The event for which the view was chosen. */
   #event;
+  /** Explains a view that the page has chosen. */
+  #viewReason = "";
 
   constructor() {
     /** @type {Record<string, () => unknown>} */
@@ -172,6 +175,7 @@ export class Explorer {
     this.#state.colorIndexes = assignColors(this.#state.streams, this.#state.colorIndexes);
     if (change.view) {
       this.#event = undefined;
+      this.#viewReason = "";
       this.#cancelViewSearch();
     }
     setMessage("export-warning", "");
@@ -222,13 +226,22 @@ export class Explorer {
     if (!listIds(this.#state.streams).includes(quantity.id)) this.#toggleStream(quantity);
   }
 
-  /** Shows all points if a live view has none, as for streams that were imported. */
+  /** @param {Stream} stream One of the sensor. */
+  async #addPower(stream) {
+    const expression = await choosePower(await this.#showWait(fetchPhasors(stream)));
+    if (expression) await this.#addQuantity(expression);
+  }
+
+  /** Shows all points if a live view has none, as for streams that were imported or have stopped. */
   async #revealData() {
     const { streams, view, isLive } = this.#state;
     if (!isLive || streams.length === 0) return;
     const times = await this.#awaitViewSearch((signal) => fetchTimes("nearest", streams, { time: view.end, direction: "closest" }, signal));
     const isNear = times.some((time) => time >= view.start && time < view.end + getSpan(view));
-    if (times.length > 0 && !isNear && this.#state.isLive) await this.#showAll(streams, true);
+    if (times.length === 0 || isNear || !this.#state.isLive) return;
+    await this.#showAll(streams, true);
+    this.#viewReason = `The live view has no points, so this view shows all. The nearest point is at ${formatTime(times[times.length - 1])}.`;
+    this.#render();
   }
 
   /** @param {Stream[]} streams */
@@ -249,7 +262,8 @@ export class Explorer {
     const event = await this.#awaitViewSearch((signal) => findNextEvent(stream, start, signal));
     if (!listIds(this.#state.streams).includes(stream.id)) return;
     this.#update({ view: createInterval(event.time - SPAN_BEFORE_EVENT, event.time + SPAN_AFTER_EVENT), isLive: false });
-    this.#event = { ...event, streamId: stream.id };
+    this.#event = { time: event.time, streamId: stream.id };
+    this.#viewReason = event.description;
     this.#render();
   }
 
@@ -287,6 +301,7 @@ export class Explorer {
       new Panel(getElement("panels"), getUnit(lines[0].stream), lines, this.#selectFraction, {
         onShowData: (stream) => this.#runAction(() => this.#showAll([stream])),
         onShowEvent: (stream) => this.#runAction(() => this.#showNextEvent(stream)),
+        onAddPower: (stream) => this.#runAction(() => this.#addPower(stream)),
         onRemove: (stream) => this.#toggleStream(stream),
       }));
   }
@@ -356,7 +371,7 @@ export class Explorer {
     const { streams, view, isLive, isSeparated, showsFlagged } = this.#state;
     for (const panel of this.#panels) panel.draw(view, this.#traces);
     setMessage("explorer-error", this.#actionError || this.#loadError);
-    setMessage("event-description", this.#event?.description ?? "");
+    setMessage("event-description", this.#viewReason);
     setMessage("plot-warning", this.#loadWarning);
     getElement("show-flagged").ariaPressed = String(showsFlagged);
     getElement("show-flagged").hidden = !showsFlagged && ![...this.#traces.values()].some((trace) => summarizeTrace(trace, view).flaggedCount > 0);

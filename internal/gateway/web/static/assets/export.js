@@ -3,7 +3,7 @@
 /** @import {Parameters} from "./api.js" */
 /** @import {State} from "./permalink.js" */
 import { describeError, encodeParameters, fetchBlob, fetchResponse, getToken, getWarning } from "./api.js";
-import { createElement, getDialog, getElement, setMessage } from "./dom.js";
+import { createElement, getDialog, getElement, setMessage, showDialog } from "./dom.js";
 import { formatCount, formatInteger } from "./format.js";
 import { createPointQuery, isQuantity } from "./quantities.js";
 import { formatTime } from "./time.js";
@@ -24,10 +24,7 @@ export async function exportView({ streams, view }, loadedCount) {
   const subject = loadedCount === undefined ? "The points" : `About ${formatCount(pointCount, "point")}`;
   getElement("export-summary").textContent = `${subject} of ${formatCount(streams.length, "stream")}, ` +
     `at full resolution and joined on time, from ${formatTime(view.start)} to ${formatTime(view.end)} UTC.`;
-  const dialog = getDialog("export-dialog");
-  dialog.returnValue = "";
-  dialog.showModal();
-  const format = await new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue)));
+  const format = await showDialog(getDialog("export-dialog"));
   if (!format) return;
 
   const parameters = { ...createPointQuery(streams, view), apply_to: streams.some(isQuantity) ? "quantities" : [], format };

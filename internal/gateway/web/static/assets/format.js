@@ -14,6 +14,12 @@ export const formatCompact = (count) => compact.format(count);
  */
 export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
 
+/**
+ * Only 0 and 1 are shown as 0% and 100%.
+ * @param {number} fraction
+ */
+export const formatPercent = (fraction) => `${formatValue(100 * fraction, fraction > 0.999 && fraction < 1 ? 9 : 3)}%`;
+
 /** @param {number} bytes */
 export function formatBytes(bytes) {
   const exponent = Math.min(5, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));

@@ -2,8 +2,12 @@
 
 import { ApiError, describeError, fetchJson, getToken, setToken } from "./api.js";
 import { describeHealth, renderCluster, renderUnknownState } from "./cluster.js";
+import { createDevicesView } from "./devices.js";
 import { getDialog, getElement, getInput, setMessage } from "./dom.js";
+import { createEventsView } from "./events.js";
 import { Explorer } from "./explorer.js";
+import { createFrequencyView } from "./frequency.js";
+import { createQualityView } from "./quality.js";
 
 const CLUSTER_VIEW_POLL_MS = 500;
 const BACKGROUND_POLL_MS = 1000;
@@ -11,7 +15,10 @@ const BACKGROUND_POLL_MS = 1000;
 const LATE_REPLY_MS = 1200;
 const STATUS_TIMEOUT_MS = 10_000;
 
-const explorer = new Explorer();
+/** @type {Record<string, {openLocation(): unknown, cancelRequests(): void} | undefined>} By the ID of its element, which starts the URL's fragment. */
+const views = {
+  explorer: new Explorer(), events: createEventsView(), frequency: createFrequencyView(), quality: createQualityView(), devices: createDevicesView(), cluster: undefined,
+};
 const tokenDialog = getDialog("token-dialog");
 let pollTimer = 0;
 let isPolling = false;
@@ -63,13 +70,13 @@ async function pollStatus() {
 }
 
 function showLocation() {
-  const current = location.hash === "#cluster" ? "cluster" : "explorer";
-  for (const id of ["explorer", "cluster"]) {
+  const current = Object.keys(views).find((id) => location.hash.split("?")[0] === `#${id}`) ?? "explorer";
+  for (const [id, view] of Object.entries(views)) {
     getElement(id).hidden = id !== current;
     getElement(`${id}-tab`).ariaCurrent = String(id === current);
+    view?.cancelRequests();
   }
-  if (current === "explorer") explorer.openLocation();
-  else explorer.cancelRequests();
+  views[current]?.openLocation();
   pollStatus();
 }
 

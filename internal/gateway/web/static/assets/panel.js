@@ -10,6 +10,7 @@ import { createElement, getThemeColor } from "./dom.js";
 import { formatValue } from "./format.js";
 import { bindGestures } from "./gestures.js";
 import { describeSample, describeView } from "./legend.js";
+import { isVoltageOrCurrent } from "./power.js";
 import { isQuantity } from "./quantities.js";
 import { getSpan, listTicks } from "./time.js";
 import { findHoveredSample, summarizeTrace } from "./trace.js";
@@ -19,7 +20,7 @@ const RIGHT_PADDING_PIXELS = 24;
 const MIN_SELECTION_PIXELS = 4;
 
 /** @typedef {{stream: Stream, color: string}} Line */
-/** @typedef {Record<"onShowData" | "onShowEvent" | "onRemove", (stream: Stream) => void>} LegendHandlers */
+/** @typedef {Record<"onShowData" | "onShowEvent" | "onAddPower" | "onRemove", (stream: Stream) => void>} LegendHandlers */
 
 export class Panel {
   /** @type {Interval} */
@@ -37,7 +38,7 @@ export class Panel {
    * @param {string} unit
    * @param {Line[]} lines
    * @param {SelectHandler} onSelect
-   * @param {LegendHandlers} handlers
+   * @param {LegendHandlers} [handlers] Without them, the legends have no buttons.
    */
   constructor(parent, unit, lines, onSelect, handlers) {
     this.#lines = lines;
@@ -155,20 +156,26 @@ export class Panel {
 /**
  * @param {Line} line
  * @param {HTMLElement} readout
- * @param {LegendHandlers} handlers
+ * @param {LegendHandlers} [handlers]
  */
-function createLegend({ stream, color }, readout, { onShowData, onShowEvent, onRemove }) {
-  const name = stream.name || stream.id;
+function createLegend({ stream, color }, readout, handlers) {
   const swatch = createElement("span", { className: "swatch" });
   swatch.style.background = color;
+  const buttons = createElement("span", {}, ...(handlers ? createLegendButtons(stream, handlers) : []));
+  return createElement("div", { className: "legend" }, swatch, createElement("span", { className: "name" }, stream.name || stream.id), buttons, readout);
+}
+
+/** @type {(stream: Stream, handlers: LegendHandlers) => HTMLElement[]} */
+function createLegendButtons(stream, { onShowData, onShowEvent, onAddPower, onRemove }) {
+  const name = stream.name || stream.id;
   /** @type {(className: string, text: string, title: string, handler: (stream: Stream) => void) => HTMLElement} */
   const createButton = (className, text, title, handler) =>
     createElement("button", { className, title, ariaLabel: `${title}: ${name}`, onclick: () => handler(stream) }, text);
   const eventButton = createButton("show-event", "Next event", "Show the next event", onShowEvent);
   eventButton.hidden = isQuantity(stream); // It has no summaries, so a search would read every point.
-  const buttons = createElement("span", {},
-    createButton("show-data", "All data", "Show all data", onShowData), eventButton, createButton("remove", "×", "Remove", onRemove));
-  return createElement("div", { className: "legend" }, swatch, createElement("span", { className: "name" }, name), buttons, readout);
+  const powerButton = createButton("add-power", "Power", "Plot the power of the sensor", onAddPower);
+  powerButton.hidden = isQuantity(stream) || !isVoltageOrCurrent(stream);
+  return [powerButton, createButton("show-data", "All data", "Show all data", onShowData), eventButton, createButton("remove", "×", "Remove", onRemove)];
 }
 
 /** @type {(plot: uPlot, offset: number, label: string) => boolean} */

@@ -42,6 +42,13 @@ const decodeTime = (text) => (/^-?\d+$/.test(text) ? parseNumericTime(text) ?? B
 /** @param {bigint} time */
 const encodeTime = (time) => (decodeTime(String(time)) === time ? time : formatTime(time));
 
+/**
+ * Returns the fragment that shows the streams or quantities of selection in view.
+ * @param {import("./api.js").Parameters} selection
+ * @param {Interval} view
+ */
+export const createExplorerLink = (selection, view) => `#explorer?${encodeParameters({ ...selection, start: encodeTime(view.start), end: encodeTime(view.end) })}`;
+
 /** @param {State} state */
 export function encodeState({ streams, colorIndexes, view, isLive, isSeparated, showsFlagged }) {
   // The order of the streams decides that of the plots.

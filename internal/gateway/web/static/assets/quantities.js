@@ -19,6 +19,12 @@ export async function describeQuantity(expression, signal) {
   return { id: expression, name, tags, inputId: id };
 }
 
+/**
+ * Returns the text that gives the following expression a label. It omits the characters that a label cannot have.
+ * @param {string} label
+ */
+export const createLabel = (label) => `${label.replace(/[="`]/g, " ")}=`;
+
 /** @param {Stream} stream */
 export const isQuantity = (stream) => stream.inputId !== undefined;
 

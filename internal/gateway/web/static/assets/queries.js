@@ -6,7 +6,7 @@
 import { fetchJson, warnsOfConflicts } from "./api.js";
 import { fetchQuantityTrace, isQuantity } from "./quantities.js";
 import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
-import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
+import { countStoredPoints, createPointTrace, createWindowTrace, markIncompleteWindows, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
 
 // The data on each side of the view, as a fraction of it, lets lines reach the edges.
 const MARGIN = 0.25;
@@ -76,7 +76,10 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
   ]);
   const goodTimes = new Map(flaggedIds.map((id, index) => [id, new Set(goodPoints.streams[index].times)]));
   sparseIds.forEach((id, index) => traces.set(id, { ...createPointTrace(points.streams[index], view, goodTimes.get(id), showsFlagged), showsFlagged }));
-  for (const trace of traces.values()) trace.hasConflicts = warnsOfConflicts(windows.warning);
+  for (const trace of traces.values()) {
+    trace.hasConflicts = warnsOfConflicts(windows.warning);
+    if (trace.width) markIncompleteWindows(trace);
+  }
   // The traces show what the other warnings say.
   const uncertainFlags = Array.from(windows.warning.matchAll(/"the (result may include flagged samples(?:[^"\\]|\\.)*)"/g), (match) => `The ${match[1]}.`);
   return { traces, warning: uncertainFlags.join(" ") };

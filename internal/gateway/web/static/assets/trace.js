@@ -5,7 +5,8 @@
 /**
  * A window, or a point as an interval of 1 ns. The statistics are not finite if no value is.
  * flaggedCount has the points with a bad status word. Unless the view shows those, count and the statistics omit them.
- * @typedef {Interval & {count: number, flaggedCount: number, minimum: number, mean: number, maximum: number}} Sample
+ * missingCount estimates the points that a window of a steady stream lacks.
+ * @typedef {Interval & {count: number, flaggedCount: number, missingCount?: number, minimum: number, mean: number, maximum: number}} Sample
  */
 
 /**
@@ -14,6 +15,7 @@
  * @property {bigint} width The width of a whole window, or 0 if the samples are single points.
  * @property {Sample[]} samples In time order.
  * @property {number} maxDistance Samples whose starts are more nanoseconds apart have a gap between them.
+ * @property {string} [lineName] The statistic that the samples have as their mean, if it is another one.
  * @property {number} [omittedCount] The samples that a quantity omits for their status.
  * @property {boolean} [hasConflicts] The query of the trace has covered a time with several values.
  * @property {boolean} [showsFlagged] The statistics include the flagged points.
@@ -25,6 +27,7 @@
 /** @typedef {{width: string, times: string[], count: number[], non_finite: number[], flagged?: number[], min: Values, mean: Values, max: Values}} WindowsReply */
 
 const HOVER_PIXELS = 30;
+const MIN_STEADY_WINDOW_COUNT = 20;
 
 /** @type {(reply: WindowsReply, width: bigint) => Sample[]} */
 export function parseWindows(reply, width) {
@@ -73,6 +76,23 @@ function estimateMaxDistance(times) {
   const distances = times.slice(1).map((time, index) => Number(time - times[index])).sort((a, b) => a - b);
   const [firstQuartile, median] = [0.25, 0.5].map((fraction) => distances[Math.floor((distances.length - 1) * fraction)]);
   return median * (median <= 1.25 * firstQuartile ? 1.5 : 8);
+}
+
+/**
+ * Sets missingCount in the windows that have clearly fewer points than most. It changes nothing for a stream without a steady rate.
+ * The first and the last window are exempt, because the stream can start or end in them.
+ * @param {Trace} trace
+ */
+export function markIncompleteWindows({ samples, width, showsFlagged }) {
+  /** @param {Sample} sample */
+  const countPoints = ({ count, flaggedCount }) => (showsFlagged ? count : count + flaggedCount);
+  const counts = samples.map(countPoints).sort((a, b) => a - b);
+  const usualCount = counts[counts.length >> 1];
+  if (counts.length < MIN_STEADY_WINDOW_COUNT || counts[counts.length >> 2] < usualCount - 1 || counts[counts.length - 1] > usualCount + 1) return;
+  for (const sample of samples.slice(1, -1)) {
+    const missingCount = (usualCount * Number(sample.end - sample.start)) / Number(width) - countPoints(sample);
+    if (missingCount >= 2) sample.missingCount = Math.round(missingCount); // The phase of a window accounts for one point.
+  }
 }
 
 /**

@@ -1,6 +1,9 @@
-// The building blocks of the cluster view.
+// The building blocks of the views of the cluster and the fleet.
 
-import { createElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
+import { formatInteger } from "./format.js";
+
+const PAGE_ROW_COUNT = 100;
 
 /** @typedef {"ok" | "warning" | "critical" | ""} Tone */
 
@@ -34,4 +37,24 @@ export function createTable(rows, placeholder, columns, numericColumns) {
     createElement("thead", {}, createElement("tr", {}, ...entries.map(([title]) => createElement("th", getProperties(title), title)))),
     createElement("tbody", {}, ...rows.map((row) =>
       createElement("tr", {}, ...entries.map(([title, getCell]) => createElement("td", getProperties(title), getCell(row)))))));
+}
+
+/**
+ * Replaces the content of an element by the first rows of a table, and a button for more. It keeps the number that the user has requested.
+ * @template Row
+ * @param {string} id
+ * @param {Row[]} rows
+ * @param {string} placeholder
+ * @param {Record<string, (row: Row) => Node | string>} columns
+ * @param {Record<string, (row: Row) => string>} numericColumns
+ */
+export function renderPagedTable(id, rows, placeholder, columns, numericColumns) {
+  const container = getElement(id);
+  const rowCount = Number(container.dataset.rowCount ?? PAGE_ROW_COUNT);
+  const showMore = () => {
+    container.dataset.rowCount = String(2 * rowCount);
+    renderPagedTable(id, rows, placeholder, columns, numericColumns);
+  };
+  const button = createElement("button", { className: "show-more", hidden: rows.length <= rowCount, onclick: showMore }, `Show more of ${formatInteger(rows.length)}`);
+  container.replaceChildren(createTable(rows.slice(0, rowCount), placeholder, columns, numericColumns), button);
 }

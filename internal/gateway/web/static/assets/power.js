@@ -1,0 +1,100 @@
+// The dialog that builds the expression of a sensor's power from its phasors.
+
+/** @import {Stream} from "./api.js" */
+import { createElement, getDialog, getElement, getInput, showDialog } from "./dom.js";
+import { getChannelName, getSensorName, getSensorPrefix } from "./fleet.js";
+import { createLabel } from "./quantities.js";
+import { fetchStreams } from "./queries.js";
+
+/** @typedef {{name: string, expressions: string[]}} Choice One phasor, or those of three phases. */
+
+const UNIT_PATTERNS = { voltage: /^[mkM]?V(rms)?$/, current: /^[mk]?A(rms)?$/ };
+const MAGNITUDE_PATTERN = /^(.*?)[ ._-]?(magnitude|mag)$/i;
+const ANGLE_PATTERN = /^(.*?)[ ._-]?(angle|ang)$/i;
+const RECTANGULAR_SUFFIX = ".real";
+const PHASE_LETTERS = ["ABC", "abc", "123"];
+
+/** @type {(stream: Stream, quantity: keyof typeof UNIT_PATTERNS) => boolean} */
+const isOfQuantity = ({ tags }, quantity) => (tags?.quantity ? tags.quantity === quantity : UNIT_PATTERNS[quantity].test(tags?.unit ?? ""));
+
+/** @param {Stream} stream */
+export const isVoltageOrCurrent = (stream) => isOfQuantity(stream, "voltage") || isOfQuantity(stream, "current");
+
+/**
+ * Returns the expression of each phasor of quantity, by its name.
+ * @param {Stream[]} streams Those of one sensor.
+ * @param {keyof typeof UNIT_PATTERNS} quantity
+ */
+function findPhasors(streams, quantity) {
+  const angles = new Map(streams.map(({ name }) => [ANGLE_PATTERN.exec(name)?.[1], name]));
+  /** @type {Map<string, string>} */
+  const phasors = new Map();
+  for (const { name } of streams.filter((stream) => isOfQuantity(stream, quantity))) {
+    const base = name.endsWith(RECTANGULAR_SUFFIX) ? name.slice(0, -RECTANGULAR_SUFFIX.length) : MAGNITUDE_PATTERN.exec(name)?.[1];
+    if (base === undefined) continue;
+    // The server finds the collector's streams from the name of their phasor.
+    const isCollected = name === base + RECTANGULAR_SUFFIX || (name === `${base}.magnitude` && angles.get(base) === `${base}.angle`);
+    if (isCollected) phasors.set(getChannelName(base), JSON.stringify(base));
+    else if (angles.has(base)) phasors.set(getChannelName(base), `phasor(${JSON.stringify(name)}, ${JSON.stringify(angles.get(base))})`);
+  }
+  return phasors;
+}
+
+/**
+ * Returns each three phasors whose names differ only in the letter of the phase, and then the single ones.
+ * @param {Map<string, string>} phasors
+ * @returns {Choice[]}
+ */
+function listChoices(phasors) {
+  const groups = [...phasors.keys()].flatMap((name) => name.split("").flatMap((letter, index) => {
+    const names = Array.from(PHASE_LETTERS.find(([first]) => first === letter) ?? "", (phase) => name.slice(0, index) + phase + name.slice(index + 1));
+    return names.length > 0 && names.every((other) => phasors.has(other)) ? [names] : [];
+  }));
+  return [...groups, ...Array.from(phasors.keys(), (name) => [name])].map((names) =>
+    ({ name: names.join(", "), expressions: names.map((name) => phasors.get(name) ?? "") }));
+}
+
+/** @type {(id: string, choices: Choice[], selected: Choice | undefined) => void} */
+function setOptions(id, choices, selected) {
+  getElement(id).replaceChildren(...choices.map((choice) => createElement("option", { value: choice.name, selected: choice === selected }, choice.name)));
+}
+
+/**
+ * Returns the phasors of the sensor of stream.
+ * @param {Stream} stream
+ */
+export async function fetchPhasors({ name }) {
+  const prefix = getSensorPrefix(name);
+  const streams = (await fetchStreams({ prefix })).streams.filter((stream) => getSensorPrefix(stream.name) === prefix);
+  const [voltages, currents] = [listChoices(findPhasors(streams, "voltage")), listChoices(findPhasors(streams, "current"))];
+  if (voltages.length === 0 || currents.length === 0) {
+    throw new Error(`${getSensorName(name)} has no ${voltages.length ? "current" : "voltage"} phasor: a magnitude with its unit, and an angle with a matching name.`);
+  }
+  return { sensor: getSensorName(name), voltages, currents };
+}
+
+/**
+ * Asks for a voltage, a current and the kind of power. Returns the expression, or "" if the user cancels.
+ * @param {Awaited<ReturnType<typeof fetchPhasors>>} phasors
+ */
+export async function choosePower({ sensor, voltages: allVoltages, currents }) {
+  /** @param {Choice} voltage */
+  const listCurrents = (voltage) => currents.filter(({ expressions }) => expressions.length === voltage.expressions.length);
+  const voltages = allVoltages.filter((voltage) => listCurrents(voltage).length > 0);
+  /** @type {(id: string, choices: Choice[]) => Choice} */
+  const getChoice = (id, choices) => choices.find(({ name }) => name === getInput(id).value) ?? choices[0];
+  const offerCurrents = () => {
+    const voltage = getChoice("power-voltage", voltages);
+    const matchingName = voltage.name.replace(/voltage/gi, "current").replace(/\b[VU]/gi, "I").toLowerCase();
+    setOptions("power-current", listCurrents(voltage), currents.find(({ name }) => name.toLowerCase() === matchingName));
+  };
+  getElement("power-title").textContent = `Power at ${sensor}`;
+  setOptions("power-voltage", voltages, voltages[0]);
+  getElement("power-voltage").onchange = offerCurrents;
+  offerCurrents();
+  const kind = await showDialog(getDialog("power-dialog"));
+  if (!kind) return "";
+  const [voltage, current] = [getChoice("power-voltage", voltages), getChoice("power-current", currents)];
+  const terms = voltage.expressions.map((expression, index) => `${kind}_power(${expression}, ${current.expressions[index]})`);
+  return createLabel(`${kind} power of ${voltage.name} and ${current.name} at ${sensor}`) + terms.join(" + ");
+}
