@@ -52,3 +52,21 @@ The first rule was a normal range: Tukey's fences around the windows of the whol
 in a recorded transmission fault of 11,173 points. There the voltage moves by less than 1%, and the frequency stays between 59.93 and 60.02 Hz,
 while the fences are 59.84 and 60.13 Hz. A second rule therefore compares the change within two windows with the usual one. With it,
 voltage, current and frequency each have one event in that recording, and those are within 33 ms of each other.
+
+## Views of the fleet
+
+The page could not say which sensors saw a sag, or which had stopped. Each new view is one query of the HTTP API, with its form in the URL.
+
+The list of events holds the whole reply, and draws 100 rows. A second query for each opened event would make the first reply small, but was rejected without being built:
+the median of a short interval is another base, so its depths would disagree with the list. The figures below show that holding the reply is affordable.
+
+40,000 streams had 20 s at 10 Hz, with 10 sags in each of 8,000 voltages. Two nodes and Chromium shared two cores. Times are in milliseconds, from two runs.
+
+| View | Until the result | Longest task of the page |
+| --- | --- | --- |
+| Events, with 80,000 ranked streams | 6,381 and 7,256 | 142 and 152 |
+| Frequency of 2,000 streams | 880 and 1,121 | Under 50 |
+| Quality, with all 40,000 streams stopped | 2,782 and 3,079 | 59 and 73 |
+
+A gap of 45 s in a day was an unbroken line, because no window was empty. `completeness` would find it exactly, but needs a rate and a further query for each view.
+The counts of the windows are already in the reply, so the page compares them with their median. That cannot show one lost frame, or a gap in a stream without a steady rate.

@@ -90,7 +90,7 @@ function createTiles(trace, unit) {
   const createValueTile = (title, value, sample) => createTile(title, `${formatValue(value, 6)} ${unit}`, `In the window at ${formatMilliseconds((sample ?? last).start)}`);
   return createElement("div", { className: "tiles" },
     createValueTile("Latest median", last.mean, last),
-    createValueTile("Latest spread", last.maximum - last.minimum, last),
+    createValueTile("Latest spread", Number((last.maximum - last.minimum).toPrecision(3)), last),
     createValueTile("Lowest sample", minimum, trace.samples.find((sample) => sample.minimum === minimum)),
     createValueTile("Highest sample", maximum, trace.samples.find((sample) => sample.maximum === maximum)));
 }
