@@ -63,6 +63,8 @@ type Writer struct {
 	// dueCompletions is reused by each response.
 	dueCompletions []func()
 	segmentTicks   int
+	// hasSentHeartbeat is reset by each tick.
+	hasSentHeartbeat bool
 	// idleTimer is reset by each echo, so it wakes no thread while records flow.
 	idleTimer  task.Timer
 	stall      stallMeter
@@ -219,6 +221,10 @@ func (w *Writer) sendIdleHeartbeat() {
 	defer w.mutex.Unlock()
 	if w.ctx.Err() == nil {
 		w.appender.SendHeartbeat()
+		w.hasSentHeartbeat = true
+		// The next one shares the wake-ups of the other periodic tasks, and is never later than without that.
+		now := w.config.Scheduler.Now()
+		w.idleTimer.Reset(now.Add(protocol.EchoInterval).Truncate(protocol.EchoInterval).Sub(now))
 	}
 }
 
@@ -226,7 +232,10 @@ func (w *Writer) tick() {
 	defer w.outbox.run(false) // A large record must not delay the next heartbeat.
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.appender.SendHeartbeat()
+	if !w.hasSentHeartbeat {
+		w.appender.SendHeartbeat()
+	}
+	w.hasSentHeartbeat = false
 	w.stall.sample(w.appender)
 	if !w.appender.HasOpenSegment() {
 		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks)

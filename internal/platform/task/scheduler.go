@@ -24,6 +24,7 @@ type Driver interface {
 	// Sleep waits for duration. It returns false if ctx ends first.
 	Sleep(ctx context.Context, duration time.Duration) bool
 	// Repeat calls step every interval until ctx ends. It drops the calls that a slow step has missed.
+	// AlignDelay may postpone the first call.
 	Repeat(ctx context.Context, interval time.Duration, step func())
 	// AfterFunc is time.AfterFunc.
 	AfterFunc(delay time.Duration, action func()) Timer

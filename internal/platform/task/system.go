@@ -45,13 +45,17 @@ func (systemDriver) Sleep(ctx context.Context, duration time.Duration) bool {
 }
 
 func (systemDriver) Repeat(ctx context.Context, interval time.Duration, step func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
+	now := time.Now()
+	dueAt := now.Add(AlignDelay(now, interval))
+	timer := time.NewTimer(time.Until(dueAt))
+	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
+			dueAt = dueAt.Add(time.Since(dueAt).Truncate(interval) + interval)
+			timer.Reset(time.Until(dueAt))
 			step()
 		}
 	}

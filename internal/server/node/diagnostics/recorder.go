@@ -95,7 +95,7 @@ func (r *Recorder) runProbe(
 		if err != nil {
 			delay = probeRetryDelay
 		}
-		r.scheduler.Sleep(ctx, delay)
+		r.scheduler.Sleep(ctx, task.AlignDelay(r.scheduler.Now(), delay))
 	}
 }
 
