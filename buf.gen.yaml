@@ -42,6 +42,7 @@ plugins:
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
       - phasordb.v1.StoreListRecord
+      - phasordb.v1.TokenListRecord
       - phasordb.v1.QuarantineRecord
       - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord
@@ -75,6 +76,7 @@ plugins:
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
       - phasordb.v1.StoreListRecord
+      - phasordb.v1.TokenListRecord
       - phasordb.v1.QuarantineRecord
       - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord

@@ -1,6 +1,9 @@
 package series
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // AuditAction is the kind of an AuditEntry.
 type AuditAction string
@@ -19,13 +22,16 @@ const (
 	AuditBackUpData        AuditAction = "back_up_data"
 	AuditRestore           AuditAction = "restore"
 	AuditAttest            AuditAction = "attest"
+	AuditCreateToken       AuditAction = "create_token"
+	AuditRevokeToken       AuditAction = "revoke_token"
+	AuditExport            AuditAction = "export"
 	AuditRefuseCredentials AuditAction = "refuse_credentials"
 )
 
 var auditActions = []AuditAction{
 	AuditDeletePoints, AuditDeleteStream, AuditUndoDeletion, AuditDropDamage, AuditSetRetention, AuditSetUndoPeriod,
 	AuditUpdateTags, AuditCreateSnapshot, AuditDeleteSnapshot, AuditBackUpData, AuditRestore, AuditAttest,
-	AuditRefuseCredentials,
+	AuditCreateToken, AuditRevokeToken, AuditExport, AuditRefuseCredentials,
 }
 
 // The default and the highest AuditFilter.Limit.
@@ -39,7 +45,7 @@ type AuditEntry struct {
 	// Time is in Unix nanoseconds, on the clock of Server.
 	Time   int64       `json:"time"`
 	Action AuditAction `json:"action"`
-	// Actor is "token:NAME", "certificate:NAME", "user:NAME" or "anonymous". A count of refusals has none.
+	// Actor is "token:NAME", "oidc:NAME", "certificate:NAME", "user:NAME" or "anonymous". A count of refusals has none.
 	Actor   string `json:"actor,omitempty"`
 	Address string `json:"address,omitempty"`
 	// Via is the name and the address of the server that made the request on behalf of Actor.
@@ -86,5 +92,5 @@ func (f AuditFilter) Matches(entry AuditEntry) bool {
 	return interval.Start <= entry.Time && entry.Time < interval.End &&
 		(f.Action == "" || f.Action == entry.Action) &&
 		(f.Actor == "" || f.Actor == entry.Actor) &&
-		(f.Stream == StreamID{} || f.Stream.String() == entry.Details["stream_id"])
+		(f.Stream == StreamID{} || strings.Contains(entry.Details["stream_id"], f.Stream.String()))
 }

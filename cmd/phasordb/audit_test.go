@@ -161,9 +161,9 @@ func TestChangesNeedTheirScopesAndAreAuditedThroughARestore(t *testing.T) {
 
 	url = c.getNodeURL()
 	require.Contains(t, c.sendRequest("admin", "GET", url+"/v1/streams?stream=pmu/v", "", 200), `{"phase":"b","unit":"kV"}`)
-	require.Contains(t, c.sendRequest("admin", "GET", url+"/v1/raw?stream=pmu/v", "", 200), `"times":[1704067200000000000]`)
 	expected := []string{"update_tags token:collector", "update_tags token:admin", "update_tags token:collector", "delete_points token:deleter"}
 	require.Equal(t, expected, c.listEntries("stream=pmu/v"))
+	require.Contains(t, c.sendRequest("admin", "GET", url+"/v1/raw?stream=pmu/v", "", 200), `"times":[1704067200000000000]`)
 	require.Contains(t, c.sendRequest("admin", "GET", url+"/v1/streams?stream=pmu/i", "", 200), `{"bay":"1","phase":"b","unit":"kV"}`)
 	expected = []string{"update_tags token:collector", "update_tags token:admin", "delete_stream token:deleter", "undo_deletion token:admin"}
 	require.Equal(t, expected, c.listEntries("stream=pmu/i"))

@@ -29,6 +29,7 @@ type Step struct {
 	Replica          *Replica
 	Settings         *Settings
 	Stores           *StoreList
+	Tokens           *TokenList
 	Quarantine       *Quarantine
 	DeleteQuarantine *Quarantine
 	Snapshot         *Snapshot

@@ -99,6 +99,7 @@ type State struct {
 	Upgrade       Upgrade
 	Settings      Settings
 	Stores        StoreList
+	Tokens        TokenList
 	Ranges        []*Range
 	Journals      map[JournalID]*Journal
 	Replicas      map[ReplicaID]*Replica

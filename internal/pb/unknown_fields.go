@@ -32,3 +32,6 @@ func (m *SnapshotRecord) GetUnknownFields() string { return string(m.unknownFiel
 
 // GetUnknownFields is as for ClusterConfig.
 func (m *StoreListRecord) GetUnknownFields() string { return string(m.unknownFields) }
+
+// GetUnknownFields is as for ClusterConfig.
+func (m *TokenListRecord) GetUnknownFields() string { return string(m.unknownFields) }

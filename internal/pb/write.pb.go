@@ -1191,10 +1191,11 @@ type ChannelCaller struct {
 	Actor   string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Via     string                 `protobuf:"bytes,3,opt,name=via,proto3" json:"via,omitempty"`
-	// True if the producer needs no token. Otherwise it has only `scopes`.
+	// True if the producer needs no token. Otherwise it has only `scopes` and `prefix_grants`.
 	IsUnrestricted bool     `protobuf:"varint,4,opt,name=is_unrestricted,json=isUnrestricted,proto3" json:"is_unrestricted,omitempty"`
 	TokenName      string   `protobuf:"bytes,5,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	Scopes         []string `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	Scopes         []string `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`                                 // For all streams.
+	PrefixGrants   []*Grant `protobuf:"bytes,7,rep,name=prefix_grants,json=prefixGrants,proto3" json:"prefix_grants,omitempty"` // An owner of release 0.4.0 ignores them, and so refuses their mutations.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1271,11 +1272,18 @@ func (x *ChannelCaller) GetScopes() []string {
 	return nil
 }
 
+func (x *ChannelCaller) GetPrefixGrants() []*Grant {
+	if x != nil {
+		return x.PrefixGrants
+	}
+	return nil
+}
+
 var File_phasordb_v1_write_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/write.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xa0\x01\n" +
+	"\x17phasordb/v1/write.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x17phasordb/v1/token.proto\"\xa0\x01\n" +
 	"\n" +
 	"WriteHello\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1e\n" +
@@ -1377,7 +1385,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\x04R\achannel\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_ping\x18\x03 \x01(\bR\x06isPing\x122\n" +
-	"\x06caller\x18\x04 \x01(\v2\x1a.phasordb.v1.ChannelCallerR\x06caller\"\xb1\x01\n" +
+	"\x06caller\x18\x04 \x01(\v2\x1a.phasordb.v1.ChannelCallerR\x06caller\"\xea\x01\n" +
 	"\rChannelCaller\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
@@ -1385,7 +1393,8 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x0fis_unrestricted\x18\x04 \x01(\bR\x0eisUnrestricted\x12\x1d\n" +
 	"\n" +
 	"token_name\x18\x05 \x01(\tR\ttokenName\x12\x16\n" +
-	"\x06scopes\x18\x06 \x03(\tR\x06scopesB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x127\n" +
+	"\rprefix_grants\x18\a \x03(\v2\x12.phasordb.v1.GrantR\fprefixGrantsB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_write_proto_rawDescOnce sync.Once
@@ -1421,6 +1430,7 @@ var file_phasordb_v1_write_proto_goTypes = []any{
 	(*Stream)(nil),         // 16: phasordb.v1.Stream
 	(*Interval)(nil),       // 17: phasordb.v1.Interval
 	(*Error)(nil),          // 18: phasordb.v1.Error
+	(*Grant)(nil),          // 19: phasordb.v1.Grant
 }
 var file_phasordb_v1_write_proto_depIdxs = []int32{
 	8,  // 0: phasordb.v1.WriteRequest.layouts:type_name -> phasordb.v1.Layout
@@ -1441,11 +1451,12 @@ var file_phasordb_v1_write_proto_depIdxs = []int32{
 	7,  // 15: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
 	14, // 16: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
 	15, // 17: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 18: phasordb.v1.ChannelCaller.prefix_grants:type_name -> phasordb.v1.Grant
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_write_proto_init() }
@@ -1454,6 +1465,7 @@ func file_phasordb_v1_write_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_token_proto_init()
 	file_phasordb_v1_write_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1011,6 +1011,18 @@ func (m *ChannelCaller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PrefixGrants) > 0 {
+		for iNdEx := len(m.PrefixGrants) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PrefixGrants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.Scopes) > 0 {
 		for iNdEx := len(m.Scopes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Scopes[iNdEx])
@@ -1459,6 +1471,12 @@ func (m *ChannelCaller) SizeVT() (n int) {
 	if len(m.Scopes) > 0 {
 		for _, s := range m.Scopes {
 			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PrefixGrants) > 0 {
+		for _, e := range m.PrefixGrants {
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}

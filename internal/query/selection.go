@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
@@ -28,6 +29,12 @@ func (selectionSizeError) Error() string {
 
 // ResolveStreams returns the distinct streams of selection.Names and selection.ByID, which need not exist.
 func (e *Executor) ResolveStreams(ctx context.Context, selection Selection) ([]series.Stream, error) {
+	prefixes := security.GetCaller(ctx).Prefixes
+	for _, name := range selection.Names {
+		if err := prefixes.CheckName(name); err != nil { // Its owner would treat the stream as absent, and so as empty.
+			return nil, security.RecordRefusal(ctx, err)
+		}
+	}
 	streams, err := e.Reader.ResolveNames(ctx, selection.Names)
 	if err != nil {
 		return nil, err

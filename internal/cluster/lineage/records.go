@@ -55,6 +55,10 @@ func checkUnchangedRecords(later, earlier *cluster.State) error {
 	if hasOtherRevision(later.Stores.Revision, earlier.Stores.Revision) {
 		return newError("the", "object stores")
 	}
+	hasSameTokens := len(later.Tokens.ByDigest) == len(earlier.Tokens.ByDigest) && len(later.Tokens.IsRevoked) == len(earlier.Tokens.IsRevoked)
+	if isReverted(later.Tokens.Revision, hasSameTokens) || hasOtherRevision(later.Tokens.Revision, earlier.Tokens.Revision) {
+		return newError("the", "tokens")
+	}
 	for _, snapshot := range later.ListSnapshots() {
 		if before := earlier.Snapshots[snapshot.Name]; isReverted(snapshot.Revision, before != nil && before.ID == snapshot.ID && before.Creator == snapshot.Creator) {
 			return newError("snapshot", snapshot.Name)

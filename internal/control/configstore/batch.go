@@ -141,6 +141,8 @@ func encodeStep(step cluster.Step) (operation etcd.Operation, expectedRevision i
 		return makePut(settingsKey, encodeSettings(step.Settings)), step.Settings.Revision
 	case step.Stores != nil:
 		return makePut(storesKey, encodeStores(step.Stores)), step.Stores.Revision
+	case step.Tokens != nil:
+		return makePut(tokensKey, encodeTokens(step.Tokens)), step.Tokens.Revision
 	case step.Quarantine != nil:
 		return makePut(quarantinePrefix+step.Quarantine.Node, encodeQuarantine(step.Quarantine)), step.Quarantine.Revision
 	case step.DeleteQuarantine != nil:

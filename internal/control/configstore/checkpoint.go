@@ -31,6 +31,9 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 		if len(state.Stores.Stores) > 0 {
 			ok = ok && yield([]byte(storesKey), []byte(encodeStores(&state.Stores)))
 		}
+		if !state.Tokens.IsEmpty() {
+			ok = ok && yield([]byte(tokensKey), []byte(encodeTokens(&state.Tokens)))
+		}
 		for _, journal := range state.ListJournals() {
 			ok = ok && yield([]byte(journalKey(journal.ID)), []byte(encodeJournal(journal)))
 		}
@@ -64,6 +67,9 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 func EncodeCheckpoint(state *cluster.State) []byte {
 	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.Snapshots) +
 		len(state.Writers) + len(state.UnknownKeys) + len(listProgressEntries(state)) + min(len(state.Stores.Stores), 1)
+	if !state.Tokens.IsEmpty() {
+		entryCount++
+	}
 	for _, r := range state.Ranges {
 		entryCount += int(min(r.Epoch, 1))
 	}

@@ -137,7 +137,8 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 }
 
 func isUnknownKey(key string) bool {
-	return key != clusterKey && key != settingsKey && key != storesKey && !strings.HasPrefix(key, writerPrefix) && !strings.HasPrefix(key, savedPrefix) &&
+	return key != clusterKey && key != settingsKey && key != storesKey && key != tokensKey &&
+		!strings.HasPrefix(key, writerPrefix) && !strings.HasPrefix(key, savedPrefix) &&
 		!strings.HasPrefix(key, quarantinePrefix) && !strings.HasPrefix(key, snapshotPrefix) &&
 		!isRangeKey(key) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
 }
@@ -183,6 +184,8 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		err = applySettings(state, entry)
 	case key == storesKey:
 		err = applyStores(state, entry)
+	case key == tokensKey:
+		err = applyTokens(state, entry)
 	case key == clusterKey:
 		err = applyClusterConfig(state, entry)
 	}

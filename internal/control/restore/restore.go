@@ -343,6 +343,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	state.Revision = firstRevision
 	state.FormatVersion, state.Upgrade = base.RaiseFormatVersion(max(r.formatVersion, cmp.Or(r.replaced, base).FormatVersion))
 	state.GenerationID = uint64(placeholder)
+	state.Tokens = r.mergeRevocations(base)
 	r.result.DisabledRetention = 0
 	if len(risks) > 0 {
 		r.result.DisabledRetention = cmp.Or(base.Settings.Retention, unreported.retention)

@@ -115,7 +115,7 @@ func TestSnapshotsOfUsersAndOfBackupsCannotStopEachOther(t *testing.T) {
 
 func TestWriteTokenLeavesSnapshotsToAdministrators(t *testing.T) {
 	newContext := func(scope security.Scope) context.Context {
-		return security.WithCaller(t.Context(), security.Caller{Actor: "token:a", Token: &security.Token{Scopes: []security.Scope{scope}}})
+		return security.WithCaller(t.Context(), security.Caller{Actor: "token:a", Grants: []security.Grant{{Scopes: []security.Scope{scope}}}})
 	}
 	// The HTTP API calls the service as a server, on behalf of the token.
 	delegateContext := func(ctx context.Context) context.Context {

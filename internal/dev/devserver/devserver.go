@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/gateway/httpapi"
 	"github.com/phasordb/phasordb/internal/platform/security"
@@ -69,6 +70,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer c.Close()
 
 	running, runContext := errgroup.WithContext(ctx)
+	if policy.Identity != nil {
+		connector := etcdclient.NewConnector(cluster.EtcdEndpoints(), policy.Identity.NewMutualConfig())
+		if policy.Cluster, err = startMirror(runContext, connector); err != nil {
+			return err
+		}
+	}
 	auditLog := audit.NewLog(listener.Addr().String())
 	auditLog.SetSink(audit.NewForwardingSink(transport.NewDialer(policy.Identity.NewMutualConfig(), ""), func() (addresses []string) {
 		for _, owner := range c.Owners() {
@@ -77,7 +84,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		return addresses
 	}))
 	go auditLog.Run(runContext)
-	front := policy.Guard(newFront(c, policy.Identity.NewAnonymousConfig(), options.InfluxOrganizations), auditLog.RecordRefusal)
+	exports := &audit.ExportRecorder{Log: auditLog, IsPermitted: func() bool { return access.IsFinalized(policy.Cluster) }}
+	front := policy.Guard(exports.WrapAPI(newFront(c, policy.Identity.NewAnonymousConfig(), options.InfluxOrganizations)), auditLog.RecordRefusal)
 	running.Go(func() error { return transport.Serve(runContext, policy.WrapListener(listener), front) })
 	if options.Demo {
 		running.Go(func() error { return writeDemoFleet(runContext, c) })

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -62,7 +63,23 @@ func (a *api) parseDeletion(request *http.Request, accepted []string) (url.Value
 	if len(streams) == 0 {
 		return nil, nil, series.Errorf(series.CodeInvalid, "the parameter stream is missing")
 	}
-	return parameters, streams, nil
+	return parameters, streams, a.checkPrefixes(request.Context(), streams)
+}
+
+// checkPrefixes refuses a whole deletion of which the owners would refuse a part. It names the streams that are listed by ID.
+func (a *api) checkPrefixes(ctx context.Context, streams []series.Stream) error {
+	prefixes := security.GetCaller(ctx).Prefixes
+	if len(prefixes) == 0 {
+		return nil
+	}
+	stored, err := a.client.Describe(ctx, series.ListIDs(streams))
+	for index := 0; index < len(streams) && err == nil; index++ {
+		if stored[index] != nil {
+			streams[index].Name = stored[index].Name
+		}
+		err = security.RecordRefusal(ctx, prefixes.CheckChange(streams[index]))
+	}
+	return err
 }
 
 // deleteEach deletes interval from each of streams, or the streams if it is nil. It returns when that is durable.

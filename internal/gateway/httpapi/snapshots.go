@@ -109,6 +109,7 @@ func (a *api) handleListSnapshots(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return series.Errorf(series.CodeInvalid, "measure=%.32q, expected true or false", parameters.Get("measure"))
 	}
+	isMeasured = isMeasured && maySeeCounts(request)
 	snapshots, err := a.client.ListSnapshots(request.Context())
 	hasCounts := isMeasured
 	if isMeasured = isMeasured && (parameters.Get("measure") != "" || export.IsQuickToMeasure(snapshots)); err == nil && isMeasured {
@@ -133,11 +134,18 @@ func (a *api) handleGetSnapshot(response http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	snapshot.Cost, err = a.client.MeasureSnapshot(request.Context(), snapshot)
+	if maySeeCounts(request) {
+		snapshot.Cost, err = a.client.MeasureSnapshot(request.Context(), snapshot)
+	}
 	if err == nil {
-		httpreply.WriteJSON(response, http.StatusOK, newSnapshotDocument(snapshot, true))
+		httpreply.WriteJSON(response, http.StatusOK, newSnapshotDocument(snapshot, maySeeCounts(request)))
 	}
 	return err
+}
+
+// maySeeCounts is false for a caller with prefixes, because the counts of a snapshot include all streams.
+func maySeeCounts(request *http.Request) bool {
+	return len(security.GetCaller(request.Context()).Prefixes) == 0
 }
 
 func (a *api) handleDeleteSnapshot(response http.ResponseWriter, request *http.Request) error {

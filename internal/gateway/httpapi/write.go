@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/security"
 )
 
 const maxUnconfinedBytes = 128 << 10
@@ -53,7 +54,12 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 		if err != nil {
 			return err
 		}
+		// The writers are shared, so the owners do not learn the caller.
+		prefixes := security.GetCaller(request.Context()).Prefixes
 		for _, run := range runs {
+			if err := prefixes.CheckChange(run.Stream); err != nil {
+				return security.RecordRefusal(request.Context(), err)
+			}
 			pointCount += len(run.Points.Times)
 		}
 		writer = a.selectWriter(lease.SizeBytes())

@@ -1,5 +1,5 @@
 // Package delegation tells a server on whose behalf another server makes a request.
-// That affects the audit log and the limits of snapshots, and grants no permission.
+// That affects the audit log, the limits of snapshots and the visible streams, and grants no permission.
 package delegation
 
 import (
@@ -14,6 +14,8 @@ const headerName = "Phasordb-On-Behalf-Of"
 type Origin struct {
 	Actor, Address  string
 	LacksAdminScope bool
+	// Prefixes is security.Caller.Prefixes. Release 0.4.0 ignores it, so no request has any before format version 5.
+	Prefixes []string
 }
 
 type originKey struct{}
@@ -32,7 +34,7 @@ func GetOrigin(ctx context.Context) Origin {
 // SetHeader adds the origin of its context, if it has one, to an outgoing request.
 func SetHeader(request *http.Request) {
 	if origin := GetOrigin(request.Context()); origin.Actor != "" {
-		values := url.Values{"actor": {origin.Actor}, "address": {origin.Address}}
+		values := url.Values{"actor": {origin.Actor}, "address": {origin.Address}, "prefix": origin.Prefixes}
 		if origin.LacksAdminScope {
 			values.Set("admin", "false")
 		}
@@ -43,6 +45,8 @@ func SetHeader(request *http.Request) {
 // ParseHeader returns the origin that an incoming request claims.
 func ParseHeader(header http.Header) (_ Origin, isDelegated bool) {
 	values, _ := url.ParseQuery(header.Get(headerName))
-	origin := Origin{Actor: values.Get("actor"), Address: values.Get("address"), LacksAdminScope: values.Get("admin") == "false"}
+	origin := Origin{
+		Actor: values.Get("actor"), Address: values.Get("address"), LacksAdminScope: values.Get("admin") == "false", Prefixes: values["prefix"],
+	}
 	return origin, origin.Actor != ""
 }

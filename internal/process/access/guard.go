@@ -2,13 +2,16 @@
 //
 // Invariant: a request reaches a handler only through Guard, and a path that
 // the table of rules does not list needs a cluster certificate or the admin scope.
+// A caller with prefixes reaches only the handlers that the table declares as filtered.
 package access
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -45,15 +48,20 @@ func IgnoreRefusal(security.Caller, string, error) {}
 // security.Caller. addresses are those by which the server is known.
 func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresses ...string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := p.authorizeRequest(request, addresses)
+		pattern := findPattern(request)
+		caller, err := p.authorizeRequest(request, rules[pattern], addresses)
 		// Only a server sends a body that can need longer: the tail of a journal.
-		if caller.Token != nil || request.URL.Path != pbconnect.JournalServiceStoreTailProcedure {
+		if caller.HasToken() || request.URL.Path != pbconnect.JournalServiceStoreTailProcedure {
 			transport.LimitBodyTime(writer, request)
 		}
 		if caller.Actor != security.Anonymous {
 			transport.MarkAuthenticated(request)
 		} else if p.Identity != nil || err != nil {
 			transport.LimitAnonymousRequest(writer, request)
+		}
+		if err == nil {
+			caller = caller.ResolveDelegation(request.Header)
+			err = p.checkRestriction(caller, pattern)
 		}
 		recordCause := func(cause error) {
 			recordRefusal(caller, request.Method+" "+request.URL.Path, cause) // The query can contain a secret.
@@ -63,11 +71,11 @@ func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresse
 			refuseRequest(writer, request, series.AsError(err))
 			return
 		}
-		ctx := security.WithCaller(request.Context(), caller.ResolveDelegation(request.Header))
-		if caller.Token != nil {
+		ctx := security.WithCaller(request.Context(), caller)
+		if caller.HasToken() {
 			ctx = security.WithRefusalRecorder(ctx, recordCause)
 			var stop func()
-			ctx, stop = p.watchToken(ctx, getSecret(request), caller.Token.Scopes, func() { transport.InterruptRequest(writer, request) })
+			ctx, stop = p.watchToken(ctx, getSecret(request), caller.Grants, func() { transport.InterruptRequest(writer, request) })
 			defer stop()
 		}
 		next.ServeHTTP(writer, request.WithContext(ctx))
@@ -75,9 +83,8 @@ func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresse
 }
 
 // authorizeRequest also returns the caller of a request that it refuses.
-func (p Policy) authorizeRequest(request *http.Request, addresses []string) (security.Caller, error) {
+func (p Policy) authorizeRequest(request *http.Request, required rule, addresses []string) (_ security.Caller, err error) {
 	caller := security.Caller{Actor: security.Anonymous, Address: request.RemoteAddr}
-	required, needsRead := findRule(request)
 	if err := p.checkBrowserRequest(request, required, addresses); err != nil {
 		return caller, err
 	}
@@ -85,42 +92,63 @@ func (p Policy) authorizeRequest(request *http.Request, addresses []string) (sec
 		caller.Actor = "certificate:" + request.TLS.VerifiedChains[0][0].Subject.CommonName
 		return caller, nil
 	}
-	if p.Identity == nil || len(required) == 0 {
+	if p.Identity == nil || len(required.scopes) == 0 {
 		return caller, nil
 	}
-	token, err := p.findToken(getSecret(request))
-	if err != nil {
+	actor, grants, err := p.authenticateSecret(request.Context(), getSecret(request))
+	if caller.Actor, caller.Grants = cmp.Or(actor, security.Anonymous), grants; err != nil {
 		return caller, err
 	}
-	caller.Actor, caller.Token = "token:"+token.Name, &token
-	err = caller.RequireScope(required...)
-	if err == nil && needsRead {
-		err = caller.RequireScope(security.ScopeRead)
+	if required.needsRead {
+		caller.Prefixes, err = caller.FindReadablePrefixes(required.scopes...)
+	} else {
+		caller.Prefixes, err = caller.FindPrefixes(required.scopes...)
 	}
 	return caller, err
 }
 
-// watchToken returns a context that ends when the token is revoked or its scopes change, because a stream can stay open for months.
+// checkRestriction refuses a caller with prefixes wherever those could be ignored.
+func (p Policy) checkRestriction(caller security.Caller, pattern string) error {
+	switch {
+	case len(caller.Prefixes) == 0:
+		return nil
+	case !caller.HasToken() && pattern == defaultPattern:
+		return nil // A filtered handler makes a call that no client can make, such as a read of a journal.
+	case !rules[pattern].isFiltered:
+		return caller.NewRestrictionError()
+	case caller.HasToken() && p.Cluster != nil && !IsFinalized(p.Cluster):
+		return series.Errorf(series.CodeUnavailable, "a token with prefixes needs format version 5, because an earlier node would ignore them; "+
+			"retry once the server has started, and the upgrade is finalized")
+	default:
+		return nil
+	}
+}
+
+// watchToken returns a context that ends when the token is revoked, expires or gets other grants, because a stream can stay open for months.
 // A context ends no read of a body and no write of a reply, so it then calls interrupt, unless stop is called first.
-func (p Policy) watchToken(ctx context.Context, secret string, scopes []security.Scope, interrupt func()) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	isUnchanged := func() bool {
-		token, _ := p.Tokens.Lookup(secret)
-		return slices.Equal(token.Scopes, scopes)
+func (p Policy) watchToken(ctx context.Context, secret string, grants []security.Grant, interrupt func()) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	checkToken := func() error {
+		_, current, err := p.authenticateSecret(ctx, secret)
+		if err == nil && !reflect.DeepEqual(current, grants) {
+			return series.Errorf(series.CodeUnavailable, "the grants of the token have changed")
+		}
+		return err
 	}
 	var interruption sync.Once
 	timer := time.AfterFunc(security.ReloadInterval, func() {
-		for isUnchanged() {
+		err := checkToken()
+		for ; err == nil; err = checkToken() {
 			if !task.System.Sleep(ctx, security.ReloadInterval) {
 				return
 			}
 		}
-		cancel()
+		cancel(err)
 		time.AfterFunc(interruptDelay, func() { interruption.Do(interrupt) })
 	})
 	return ctx, func() {
 		timer.Stop()
-		cancel()
+		cancel(nil)
 		interruption.Do(func() {})
 	}
 }
@@ -129,13 +157,13 @@ func (p Policy) watchToken(ctx context.Context, secret string, scopes []security
 func (p Policy) checkBrowserRequest(request *http.Request, required rule, addresses []string) *series.Error {
 	// After DNS rebinding such a page is of the same origin, but Host has its
 	// name. Under TLS the browser rejects the certificate for that name.
-	isExempt := p.Identity != nil || (p.Insecure && len(required) == 0) // A health checker can send any name.
+	isExempt := p.Identity != nil || (p.Insecure && len(required.scopes) == 0) // A health checker can send any name.
 	if host := getHost(request.Host); !isExempt && !isOwnHost(host, addresses) && !isOwnHost(host, strings.Split(p.AllowedHosts, ",")) {
 		return series.Errorf(series.CodeForbidden,
 			"the Host header is %q, expected localhost, an IP address or a name in --allowed-hosts, because this server has no TLS", request.Host)
 	}
 	// A link may open the page or a query. Any other GET, such as that of a profile, counts as a mutation.
-	if len(required) > 0 && !slices.Contains(required, security.ScopeRead) {
+	if len(required.scopes) > 0 && !slices.Contains(required.scopes, security.ScopeRead) {
 		request = &http.Request{Method: http.MethodPost, Host: request.Host, URL: request.URL, Header: request.Header}
 	}
 	if err := originProtection.Check(request); err != nil {
@@ -166,24 +194,6 @@ func getSecret(request *http.Request) string {
 		return strings.TrimSpace(secret)
 	}
 	return ""
-}
-
-func (p Policy) findToken(secret string) (security.Token, error) {
-	token, isFound := p.Tokens.Lookup(secret)
-	isOutdated := p.Tokens.IsOutdated()
-	if !isFound && !isOutdated {
-		token, isFound = p.Tokens.Lookup(secret) // The file may have become usable between the two calls.
-	}
-	switch {
-	case secret == "":
-		return token, series.Errorf(series.CodeUnauthorized, "the request has no token: pass --token-file, or the header Authorization: Bearer TOKEN")
-	case isOutdated:
-		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because its tokens file is missing or invalid")
-	case !isFound:
-		return token, series.Errorf(series.CodeUnauthorized, "the token is unknown or revoked")
-	default:
-		return token, nil
-	}
 }
 
 func refuseRequest(writer http.ResponseWriter, request *http.Request, failure *series.Error) {

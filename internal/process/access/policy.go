@@ -15,6 +15,8 @@ type Policy struct {
 	// Identity and Tokens are both nil or both set.
 	Identity *security.Identity
 	Tokens   *security.TokenStore
+	// Cluster has further tokens, and the revocations. It is nil in a process that is not part of a cluster.
+	Cluster Mirror
 	// Insecure permits any listener without them.
 	Insecure bool
 	// AllowedHosts has the further names, separated by commas, that a Host header may have without TLS.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,8 +32,8 @@ func (l *Log) newInterceptor(getState func() *cluster.State) connect.UnaryInterc
 			if action == "" || isRecorded {
 				return next(ctx, request)
 			}
-			// An attestation repairs a cluster in which no node may be able to store its entry.
-			needsStoredEntry := action != series.AuditAttest
+			// An attestation repairs a cluster in which no node may be able to store its entry. A revocation must not wait for an outage.
+			needsStoredEntry := action != series.AuditAttest && action != series.AuditRevokeToken
 			if err := l.checkProgress(); err != nil && needsStoredEntry {
 				return nil, err
 			}
@@ -80,11 +81,26 @@ func describeCall(message any, getState func() *cluster.State) (_ series.AuditAc
 		return series.AuditDeleteSnapshot, []details{subject}
 	case *pb.BackUpDataRequest:
 		return series.AuditBackUpData, []details{describeDestination(request.Destination)}
+	case *pb.CreateTokenRequest:
+		return series.AuditCreateToken, []details{describeToken(request.Token.ToToken())}
+	case *pb.RevokeTokenRequest:
+		return series.AuditRevokeToken, []details{{"token": limitText(request.Name)}}
 	case *pb.AttestRequest:
 		return series.AuditAttest, []details{nil}
 	default:
 		return "", nil
 	}
+}
+
+func describeToken(token security.Token) details {
+	subject := details{"token": limitText(token.Name), "scopes": limitText(fmt.Sprint(token.Scopes))}
+	if len(token.Prefixes) > 0 {
+		subject["prefixes"] = limitText(strings.Join(token.Prefixes, " "))
+	}
+	if !token.ExpiresAt.IsZero() {
+		subject["expires"] = token.ExpiresAt.Format(time.RFC3339)
+	}
+	return subject
 }
 
 func describeDestination(storeURL string) details {

@@ -1,7 +1,7 @@
-// Package audit records who changed what, and whose credentials were refused.
+// Package audit records who changed or exported what, and whose credentials were refused.
 //
 // Invariant: an entry leaves the queue of a Log only when the object store has it, and
-// an operation begins only after that. An attestation needs only the queued entry.
+// an operation begins only after that. An attestation and a revocation need only the queued entry, and an export waits for none.
 package audit
 
 import (

@@ -22,15 +22,19 @@ type WriteAuthorizer struct {
 	Caller security.Caller
 }
 
-// CheckPermission refuses a kind of mutation whose scope the caller lacks.
-func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind) error {
-	scope := security.ScopeDelete
-	if kind.HasPoints() || kind == pb.Mutation_KIND_DESCRIBE || kind == pb.Mutation_KIND_UPDATE_TAGS {
-		scope = security.ScopeWrite
+// CheckPermission refuses a kind of mutation for which the caller lacks the scope on one of streams.
+func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind, streams []*pb.Stream) (err error) {
+	var prefixes security.Prefixes
+	switch {
+	case kind == pb.Mutation_KIND_UPDATE_TAGS:
+		prefixes, err = a.Caller.FindReadablePrefixes(security.ScopeWrite)
+	case kind.HasPoints() || kind == pb.Mutation_KIND_DESCRIBE:
+		prefixes, err = a.Caller.FindPrefixes(security.ScopeWrite)
+	default:
+		prefixes, err = a.Caller.FindPrefixes(security.ScopeDelete)
 	}
-	err := a.Caller.RequireScope(scope)
-	if err == nil && kind == pb.Mutation_KIND_UPDATE_TAGS {
-		err = a.Caller.RequireScope(security.ScopeRead)
+	for index := 0; index < len(streams) && len(prefixes) > 0 && err == nil; index++ {
+		err = prefixes.CheckChange(streams[index].ToSeries())
 	}
 	if err != nil {
 		a.Log.RecordRefusal(a.Caller, "mutation "+kind.String(), err)

@@ -45,12 +45,12 @@ func TestOnlyAnAttestationBeginsWithoutAStoredEntry(t *testing.T) {
 }
 
 func TestUpdateOfTagsNeedsTheScopesWriteAndRead(t *testing.T) {
-	token := &security.Token{Scopes: []security.Scope{security.ScopeWrite}}
-	authorizer := &WriteAuthorizer{Log: NewLog("db1:8420"), Caller: security.Caller{Token: token}}
-	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_POINTS))
-	require.ErrorContains(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS), "needs read")
-	token.Scopes = append(token.Scopes, security.ScopeRead)
-	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS))
+	grants := []security.Grant{{Scopes: []security.Scope{security.ScopeWrite}}}
+	authorizer := &WriteAuthorizer{Log: NewLog("db1:8420"), Caller: security.Caller{Grants: grants}}
+	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_POINTS, nil))
+	require.ErrorContains(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS, nil), "needs read")
+	grants[0].Scopes = append(grants[0].Scopes, security.ScopeRead)
+	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS, nil))
 }
 
 func TestPauseOfTheServerIsNoStallOfTheSink(t *testing.T) {

@@ -62,12 +62,14 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 		connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) },
 	}
 	defer api.close()
-	serveNode(env, component, config)
+	exports := &audit.ExportRecorder{Log: env.Audit, IsPermitted: func() bool { return access.IsFinalized(env.Policy.Cluster) }}
+	defer context.AfterFunc(ctx, exports.Flush)()
+	serveNode(env, component, config, exports)
 	serveAuditLog(env, component, component.GetObjectStore())
 	if err := checkAdvertisedAddress(ctx, env); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
 	}
-	env.Mux.Handle("/", &isolationGuard{env: env, node: component, next: api})
+	env.Mux.Handle("/", &isolationGuard{env: env, node: component, next: exports.WrapAPI(api)})
 	web.Register(env.Mux)
 	env.SetHealthCheck(component.CheckHealth)
 	env.SetReady()
@@ -82,7 +84,7 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 }
 
 // serveNode registers the write stream, the RPCs and the metrics.
-func serveNode(env *server.Environment, component *node.Node, config node.Config) {
+func serveNode(env *server.Environment, component *node.Node, config node.Config, exports *audit.ExportRecorder) {
 	trees := component.GetTreeStore().(*tree.Store)
 	snapshots := component.GetSnapshotService()
 	status := clusterstatus.NewService(clusterstatus.Dependencies{
@@ -99,7 +101,7 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 		},
 	}
 	queries := query.NewService(component, snapshots, trees, peers)
-	reads := literalIDGuard{queries, streamingService{component}, source.NewReader(task.System, peers.NewRouter(queries))}
+	reads := exports.WrapServices(literalIDGuard{queries, streamingService{component}, source.NewReader(task.System, peers.NewRouter(queries))})
 	serveForwarding(env, component)
 	serveWrites(env, component)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
@@ -108,6 +110,8 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	env.Mux.Handle(limitCalls(pbconnect.NewTicketServiceHandler(component, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(reads, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
+	tokens := &access.TokenService{ConfigStore: env.Config, File: env.Policy.Tokens, SaveCheckpoint: component.SaveCheckpoint}
+	env.Mux.Handle(pbconnect.NewTokenServiceHandler(tokens, options, audited))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(nodeService{component, env.Policy.Tokens}, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, ticketed, audited))
 	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })

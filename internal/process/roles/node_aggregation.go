@@ -3,6 +3,7 @@ package roles
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -42,12 +43,19 @@ func serveAggregation(env *server.Environment, pool *budget.Pool) {
 	})
 }
 
+// encodeCaller gives an owner of release 0.4.0 only the scopes that have no prefixes.
 func encodeCaller(caller security.Caller) *pb.ChannelCaller {
-	message := &pb.ChannelCaller{Actor: caller.Actor, Address: caller.Address, Via: caller.Via, IsUnrestricted: caller.Token == nil}
-	if caller.Token != nil {
-		message.TokenName = caller.Token.Name
-		for _, scope := range caller.Token.Scopes {
-			message.Scopes = append(message.Scopes, string(scope))
+	message := &pb.ChannelCaller{Actor: caller.Actor, Address: caller.Address, Via: caller.Via, TokenName: strings.TrimPrefix(caller.Actor, "token:")}
+	grants := caller.Grants
+	if !caller.HasToken() && len(caller.Prefixes) > 0 { // The gateway has checked the scopes.
+		grants = []security.Grant{{Scopes: []security.Scope{security.ScopeRead, security.ScopeWrite, security.ScopeDelete}, Prefixes: caller.Prefixes}}
+	}
+	message.IsUnrestricted = grants == nil
+	for _, grant := range grants {
+		if encoded := pb.NewGrant(grant); len(grant.Prefixes) > 0 {
+			message.PrefixGrants = append(message.PrefixGrants, encoded)
+		} else {
+			message.Scopes = append(message.Scopes, encoded.Scopes...)
 		}
 	}
 	return message
@@ -55,14 +63,13 @@ func encodeCaller(caller security.Caller) *pb.ChannelCaller {
 
 // decodeCaller returns the producer of a channel that sender has opened. A sender with a token cannot delegate.
 func decodeCaller(message *pb.ChannelCaller, sender security.Caller) security.Caller {
-	if sender.Token != nil {
+	if sender.HasToken() {
 		return sender
 	}
 	caller := security.Caller{Actor: message.Actor, Address: message.Address, Via: message.Via}
 	if !message.IsUnrestricted {
-		caller.Token = &security.Token{Name: message.TokenName}
-		for _, scope := range message.Scopes {
-			caller.Token.Scopes = append(caller.Token.Scopes, security.Scope(scope))
+		for _, grant := range append([]*pb.Grant{{Scopes: message.Scopes}}, message.PrefixGrants...) {
+			caller.Grants = append(caller.Grants, grant.ToGrant())
 		}
 	}
 	return caller

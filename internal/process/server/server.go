@@ -61,6 +61,7 @@ type Environment struct {
 	listener     net.Listener
 	metrics      *prometheus.Registry
 	statusMux    atomic.Pointer[http.ServeMux]
+	mirror       access.SwitchedMirror
 	checkHealth  func(context.Context) error // It may be nil.
 	isReady      atomic.Bool
 	isStopping   atomic.Bool
@@ -108,6 +109,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	env.Audit = audit.NewLog(env.Address)
 	env.registerOperationalHandlers()
 	env.ServeStatusOf(env.Config)
+	env.Policy.Cluster = &env.mirror
 
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()
@@ -120,7 +122,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	go holdHeapGoal(roleContext)
 	go limitGarbage(roleContext, options.MemoryLimitBytes)
 	router := transport.RequireCluster(env.Config.ClusterID, admitRequests(admission.Process, http.HandlerFunc(env.route)))
-	handler := options.Policy.Guard(router, env.Audit.RecordRefusal, options.Listen, env.Address)
+	handler := env.Policy.Guard(router, env.Audit.RecordRefusal, options.Listen, env.Address)
 	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
 	go func() {
 		select {

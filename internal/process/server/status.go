@@ -13,7 +13,7 @@ import (
 )
 
 // ServeStatusOf serves the status from store on a server that has no API for it: a replica, a coordinator,
-// or a node that waits for the config store. The default is Config.
+// or a node that waits for the config store. The default is Config. The server also takes its tokens from store.
 func (e *Environment) ServeStatusOf(store *configstore.Store) {
 	service := clusterstatus.NewService(clusterstatus.Dependencies{
 		Scheduler: task.System, Network: peer.NewNetwork(e.Dialer), ConfigStore: store, CheckHealth: e.Dialer.CheckHealth,
@@ -29,6 +29,7 @@ func (e *Environment) ServeStatusOf(store *configstore.Store) {
 		httpreply.WriteJSON(writer, http.StatusOK, status)
 	})
 	e.statusMux.Store(mux)
+	e.mirror.SetStore(store)
 }
 
 // serveOwnStatus reports whether request is for the status, and the role has no handler for it.

@@ -101,7 +101,7 @@ func (a *addressRecorder) findOrSaveCheckpoint(ctx context.Context, state *clust
 	if err := a.readCheckpoint(ctx); err != nil || !a.hasUnrecordedAddress(state) {
 		return err
 	}
-	if err := a.node.saveCheckpoint(ctx, state); err != nil {
+	if err := a.node.SaveCheckpoint(ctx, state); err != nil {
 		return err
 	}
 	a.setRecorded(state)

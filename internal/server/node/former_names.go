@@ -74,7 +74,7 @@ func (n *Node) announceOwnStatusStreams(ctx context.Context) error {
 	if err != nil || state.GetFormerNames().MayHave(formernames.OwnStatusConfirmed) {
 		return err
 	}
-	if err := n.saveCheckpoint(ctx, state); err != nil { // A restore must keep the feature.
+	if err := n.SaveCheckpoint(ctx, state); err != nil { // A restore must keep the feature.
 		return err
 	}
 	if _, err := n.collectFormerNames(ctx, state, formernames.OwnStatusStreams); err != nil {

@@ -31,7 +31,7 @@ func (n *Node) connectAdministration(dependencies Dependencies) {
 	n.Service = admin.NewService(admin.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects, Trees: n.trees, Pins: n.pins,
 		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return dependencies.NewTreeStore(objects, 0) },
-		Address:      n.config.Address, GetOwner: n.getOwner, SaveCheckpoint: n.saveCheckpoint,
+		Address:      n.config.Address, GetOwner: n.getOwner, SaveCheckpoint: n.SaveCheckpoint,
 		OpenBackupStore: dependencies.OpenBackupStore, EncodeParquet: dependencies.EncodeParquet, IsAuditObjectIntact: dependencies.IsAuditObjectIntact,
 	}, newMaintenance)
 }

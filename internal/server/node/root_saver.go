@@ -78,7 +78,8 @@ func (n *Node) WaitUntilStoreConfirmed(ctx context.Context) error {
 	return inc.storeGate.WaitUntilConfirmed(ctx)
 }
 
-func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
+// SaveCheckpoint makes a state of the mirror survive a restore.
+func (n *Node) SaveCheckpoint(ctx context.Context, state *cluster.State) error {
 	if err := n.WaitUntilStoreConfirmed(ctx); err != nil {
 		return err
 	}

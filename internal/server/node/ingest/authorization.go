@@ -9,8 +9,8 @@ import (
 
 // Authorizer checks and audits the mutations of one connection.
 type Authorizer interface {
-	// CheckPermission does not block.
-	CheckPermission(pb.Mutation_Kind) error
+	// CheckPermission does not block. Its result must be constant, because it is called once for each layout and kind.
+	CheckPermission(_ pb.Mutation_Kind, streams []*pb.Stream) error
 	// RecordMutation receives each valid mutation that is not a write of points. An error refuses it.
 	RecordMutation(_ context.Context, _ *pb.Mutation, streams []*pb.Stream) error
 	// WaitUntilRecorded is called before such mutations are journaled. An error refuses them.
@@ -22,11 +22,23 @@ var Unrestricted Authorizer = unrestricted{}
 
 type unrestricted struct{}
 
-func (unrestricted) CheckPermission(pb.Mutation_Kind) error { return nil }
+func (unrestricted) CheckPermission(pb.Mutation_Kind, []*pb.Stream) error { return nil }
 
 func (unrestricted) RecordMutation(context.Context, *pb.Mutation, []*pb.Stream) error { return nil }
 
 func (unrestricted) WaitUntilRecorded(context.Context) error { return nil }
+
+// checkPermission takes a valid kind.
+func (s *session) checkPermission(kind pb.Mutation_Kind, layout *boundLayout) error {
+	if layout.permittedKinds&(1<<kind) != 0 {
+		return nil
+	}
+	err := s.authorizer.CheckPermission(kind, layout.streams)
+	if err == nil {
+		layout.permittedKinds |= 1 << kind
+	}
+	return err
+}
 
 // auditError refuses the audited mutations of a session, whose entries cannot be stored.
 type auditError struct{ error }

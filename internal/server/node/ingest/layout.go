@@ -36,6 +36,8 @@ type boundLayout struct {
 	formerStreams []series.Stream
 	// ownStatusStreams has those for which formernames.IsOwnStatusStream is true.
 	ownStatusStreams []series.Stream
+	// permittedKinds has a bit for each kind of mutation that the session's Authorizer has permitted.
+	permittedKinds uint32
 
 	// The Sequencer's mutex guards these fields.
 	servedVersion      uint64

@@ -22,7 +22,7 @@ type countingAuthorizer struct {
 	checkCount int
 }
 
-func (a *countingAuthorizer) CheckPermission(pb.Mutation_Kind) error {
+func (a *countingAuthorizer) CheckPermission(pb.Mutation_Kind, []*pb.Stream) error {
 	a.checkCount++
 	return nil
 }

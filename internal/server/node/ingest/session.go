@@ -298,7 +298,7 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 	}
 	pointCount, err := validator.Validate(received, len(layout.ids))
 	if err == nil {
-		err = s.authorizer.CheckPermission(received.Kind)
+		err = s.checkPermission(received.Kind, layout)
 	}
 	if err != nil {
 		return pendingMutation{}, err

@@ -22,6 +22,9 @@ func (s *service) addChanges(
 	if err != nil {
 		return err
 	}
+	if isHidden(ctx, state) {
+		return nil
+	}
 	version, err := tree.GetVersion(roots[series.RangeOf(id, len(roots))])
 	if err != nil {
 		return err

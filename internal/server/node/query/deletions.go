@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -30,13 +31,14 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 	}
 	response := new(pb.ListDeletionsResponse)
 	defer releaseAfterSend(ctx, response, s.lists, 1)
-	isOmitted, byRange := newDeletionFilter(request), make([][]series.Deletion, len(states))
+	prefixes := security.GetCaller(ctx).Prefixes
+	isOmitted, byRange := newDeletionFilter(request, prefixes), make([][]series.Deletion, len(states))
 	var matchCount atomic.Int64
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) error {
 		if states[index].Pending != nil {
 			return series.Errorf(series.CodeUnavailable, "range %d is still being replayed", request.Ranges[index])
 		}
-		deletions, err := s.listNamedDeletions(ctx, states[index], request.Prefix != "")
+		deletions, err := s.listNamedDeletions(ctx, states[index], request.Prefix != "" || len(prefixes) > 0)
 		byRange[index] = slices.Clone(slices.DeleteFunc(deletions, isOmitted)) // The copy frees the omitted ones.
 		if matchCount.Add(int64(len(byRange[index]))) > pb.MaxListedDeletions {
 			return pb.ErrTooManyDeletions
@@ -64,7 +66,7 @@ func (s *service) listNamedDeletions(ctx context.Context, state tree.RangeState,
 	return deletions, nil
 }
 
-func newDeletionFilter(request *pb.ListDeletionsRequest) (isOmitted func(series.Deletion) bool) {
+func newDeletionFilter(request *pb.ListDeletionsRequest, prefixes security.Prefixes) (isOmitted func(series.Deletion) bool) {
 	isListedID, isListedStream := map[uint64]bool{}, map[string]bool{}
 	for _, id := range request.Ids {
 		isListedID[id] = true
@@ -73,7 +75,7 @@ func newDeletionFilter(request *pb.ListDeletionsRequest) (isOmitted func(series.
 		isListedStream[string(id)] = true
 	}
 	return func(deletion series.Deletion) bool {
-		return deletion.Time < request.Since || !strings.HasPrefix(deletion.Stream.Name, request.Prefix) ||
+		return deletion.Time < request.Since || !strings.HasPrefix(deletion.Stream.Name, request.Prefix) || !prefixes.Contains(deletion.Stream.Name) ||
 			(len(isListedID) > 0 && !isListedID[uint64(deletion.ID)]) ||
 			(len(isListedStream) > 0 && !isListedStream[string(deletion.Stream.ID[:])])
 	}

@@ -47,14 +47,14 @@ func readSource[Request, Response any](ctx context.Context, s *service, live Sou
 ) (*Response, error) {
 	if id == 0 {
 		return repeatAfterReplay(ctx, request, func(ctx context.Context, request *Request) (*Response, error) {
-			return read(ctx, live, request)
+			return read(ctx, s.restrictSource(ctx, live, request), request)
 		})
 	}
 	roots, err := s.snapshots.LoadRoots(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	response, err := read(ctx, fixedRoots(roots), request)
+	response, err := read(ctx, s.restrictSource(ctx, fixedRoots(roots), request), request)
 	return response, s.snapshots.ExplainFailure(ctx, id, err)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -254,9 +255,9 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 		return nil, err
 	}
 	defer release()
-	hasSelectedID := newIDFilter(request)
+	hasSelectedID, prefixes := newIDFilter(request), security.GetCaller(ctx).Prefixes
 	isMatch := func(stream series.Stream) bool {
-		return filter.Matches(stream) && words.Matches(stream) && hasSelectedID(stream)
+		return prefixes.Contains(stream.Name) && filter.Matches(stream) && words.Matches(stream) && hasSelectedID(stream)
 	}
 	if err := s.store.PreloadMetadata(ctx, states); err != nil {
 		return nil, err

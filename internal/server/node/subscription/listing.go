@@ -58,7 +58,7 @@ func (s *session) listRange(ctx context.Context, start rangeStart, state tree.Ra
 		return listing, err
 	}
 	byID := indexStreams(candidates)
-	listing.recreated, err = s.Trees.ListStreams(ctx, state, func(stream series.Stream) bool { return byID[stream.ID] != nil })
+	listing.recreated, err = s.listStreams(ctx, state, func(stream series.Stream) bool { return byID[stream.ID] != nil })
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (s *session) listDeletedStreams(
 		return nil, err
 	}
 	byID := indexStreams(omitted)
-	deleted = slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+	deleted = slices.DeleteFunc(s.selection.omitHidden(deleted), func(stream series.Stream) bool {
 		return byID[stream.ID] != nil || !s.selection.mayHaveMatched(stream)
 	})
 	if len(deleted) == 0 || len(s.selection.ids) > 0 {
@@ -103,15 +103,20 @@ func (s *session) listDeselectedStreams(
 
 func (s *session) listSelectedStreams(ctx context.Context, state tree.RangeState, since tree.Version) ([]series.Stream, error) {
 	if !s.selection.dependsOnTags() {
-		return s.Trees.ListStreams(ctx, state, s.selection.matches)
+		return s.listStreams(ctx, state, s.selection.matches)
 	}
 	formerTags, err := s.Trees.FindFormerTags(ctx, state, since)
 	if err != nil {
 		return nil, err
 	}
-	return s.Trees.ListStreams(ctx, state, func(stream series.Stream) bool {
+	return s.listStreams(ctx, state, func(stream series.Stream) bool {
 		return formerTags.MatchesFilter(stream, s.selection.filter)
 	})
+}
+
+func (s *session) listStreams(ctx context.Context, state tree.RangeState, isMatch func(series.Stream) bool) ([]series.Stream, error) {
+	streams, err := s.Trees.ListStreams(ctx, state, isMatch)
+	return s.selection.omitHidden(streams), err
 }
 
 // loadStoredMetadata replaces each of streams that exists by its stored metadata.

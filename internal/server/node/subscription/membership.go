@@ -51,6 +51,7 @@ func (s *sender) selectMatchingStreams(ctx context.Context, group *rangeGroup, c
 	if err := s.loadStoredMetadata(ctx, candidates); err != nil {
 		return err
 	}
+	candidates = s.selection.omitHidden(candidates)
 	if err := s.selectLaterDeletions(ctx, group, candidates, position); err != nil {
 		return err
 	}

@@ -1,9 +1,12 @@
 package subscription
 
 import (
+	"slices"
+
 	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -11,6 +14,8 @@ import (
 type selection struct {
 	ids    map[series.StreamID]bool
 	filter series.StreamFilter
+	// prefixes are those of the subscriber. Every list of streams passes omitHidden.
+	prefixes security.Prefixes
 }
 
 func parseSelection(request *pb.SubscribeRequest) (*selection, error) {
@@ -26,6 +31,10 @@ func parseSelection(request *pb.SubscribeRequest) (*selection, error) {
 		parsed.ids[id] = true
 	}
 	return parsed, nil
+}
+
+func (s *selection) omitHidden(streams []series.Stream) []series.Stream {
+	return slices.DeleteFunc(streams, func(stream series.Stream) bool { return !s.prefixes.Contains(stream.Name) })
 }
 
 func (s *selection) matches(stream series.Stream) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -66,6 +67,7 @@ func (s *Server) Serve(ctx context.Context, request *pb.SubscribeRequest, send f
 	if err != nil {
 		return err
 	}
+	selection.prefixes = security.GetCaller(ctx).Prefixes
 	if err := s.Log.addSession(); err != nil {
 		return err
 	}

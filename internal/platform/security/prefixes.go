@@ -1,0 +1,94 @@
+package security
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxPrefixBytes bounds the total size of the prefixes of a grant, which accompany each call between servers.
+const maxPrefixBytes = 8 << 10
+
+// Prefixes selects the streams whose names start with one of its elements, or all streams if it is empty.
+// Each element ends in "/" or "::", so it contains either all or none of the streams of a device.
+type Prefixes []string
+
+// ParsePrefixes adds "/" to each of texts that ends in no separator, so that "grid/sub7" does not contain "grid/sub70/V".
+func ParsePrefixes(texts []string) (prefixes Prefixes, _ error) {
+	for _, text := range texts {
+		if text != "" && !hasFinalSeparator(text) {
+			text += "/"
+		}
+		prefixes = append(prefixes, text)
+	}
+	return prefixes.compact(), prefixes.validate()
+}
+
+func hasFinalSeparator(text string) bool {
+	return strings.HasSuffix(text, "/") || strings.HasSuffix(text, series.KeySeparator)
+}
+
+func (p Prefixes) validate() error {
+	sizeBytes := 0
+	for _, prefix := range p {
+		sizeBytes += len(prefix)
+		if !hasFinalSeparator(prefix) || prefix != strings.TrimSpace(prefix) || !utf8.ValidString(prefix) ||
+			strings.ContainsFunc(prefix, unicode.IsControl) || strings.HasSuffix(prefix, "*/") {
+			return fmt.Errorf("prefix=%.64q, expected the start of stream names without a wildcard, such as north:: or grid/sub7/", prefix)
+		}
+	}
+	if sizeBytes > maxPrefixBytes {
+		return fmt.Errorf("the prefixes have %d bytes, limit is %d", sizeBytes, maxPrefixBytes)
+	}
+	return nil
+}
+
+// compact returns p in order, without the elements that another one contains.
+func (p Prefixes) compact() (distinct Prefixes) {
+	for _, prefix := range slices.Sorted(slices.Values(p)) {
+		if len(distinct) == 0 || !strings.HasPrefix(prefix, distinct[len(distinct)-1]) {
+			distinct = append(distinct, prefix)
+		}
+	}
+	return distinct
+}
+
+// Contains reports whether p selects the stream called name.
+func (p Prefixes) Contains(name string) bool {
+	return len(p) == 0 || slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// Intersect returns the prefixes of the streams that both p and other select, or false if there are none.
+func (p Prefixes) Intersect(other Prefixes) (common Prefixes, exists bool) {
+	for _, prefix := range slices.Concat(p, other) {
+		if p.Contains(prefix) && other.Contains(prefix) {
+			common = append(common, prefix)
+		}
+	}
+	return common.compact(), len(common) > 0 || len(p)+len(other) == 0
+}
+
+// CheckName returns an error with series.CodeForbidden unless p contains name.
+func (p Prefixes) CheckName(name string) error {
+	if p.Contains(name) {
+		return nil
+	}
+	return series.Errorf(series.CodeForbidden, "stream %.256q is outside the prefixes of the token, which are %.256s", name, strings.Join(p, " "))
+}
+
+// CheckChange is CheckName for a stream that a request describes. Only the ID selects the stream that changes,
+// so it must derive from the name. The result does not depend on whether a stream exists.
+func (p Prefixes) CheckChange(stream series.Stream) error {
+	if len(p) == 0 {
+		return nil
+	}
+	if stream.HasOwnID() && stream.ID != series.LiteralID(stream.Name) {
+		return series.Errorf(series.CodeForbidden,
+			"a token with prefixes changes a stream only by a name from which its ID derives, and %s does not derive from %.256q", stream.ID, stream.Name)
+	}
+	return p.CheckName(stream.Name)
+}
