@@ -53,7 +53,10 @@ func BenchmarkExpireDay(b *testing.B) {
 			c := newCollectedCluster(b, streamCount)
 			c.node.maxLateIntervals = intervalCount - flushesPerDay // The expired day is complete.
 			c.writeHistory(intervalCount)
-			expiry := tree.Maintenance{ExpireBefore: new(getFrameTime(countFrames(flushesPerDay)))}
+			expiry := tree.Maintenance{Expiry: new(tree.Expiry)}
+			for index, id := range c.node.ids {
+				expiry.Expiry.AddChanges(uint32(index%len(c.node.roots)), tree.ExpiryChanges{id: tree.NewExpiryChange(getFrameTime(countFrames(flushesPerDay)))})
+			}
 			var expiryCost, total collectionCost
 			for b.Loop() {
 				c.measureCost(&expiryCost, func() { require.NoError(b, c.node.flushUpdates(c.node.newUpdates(expiry))) })

@@ -71,7 +71,7 @@ func TestRetentionFreesSpaceDespiteIdleStreamsAndPointsDated2099(t *testing.T) {
 	collector := s.newCollector()
 	s.collectUntilIdle(collector)
 	bytesBefore := s.sumObjectBytes()
-	s.flushAll(tree.Maintenance{ExpireBefore: &s.time}, nil)
+	s.flushAll(s.planExpiry(), nil)
 	s.collectUntilIdle(collector)
 	result := s.verifyRoots()
 	if result.PointCount != 20*rangeCount || result.StreamCount != rangeCount*streamsPerRange {
@@ -210,7 +210,7 @@ func TestSparseObjectsAreCompactedIfEachCollectorRunsForOneCycle(t *testing.T) {
 	}
 	s.collectUntilIdle(s.newCollector())
 	bytesBefore := s.sumObjectBytes()
-	s.flushAll(tree.Maintenance{ExpireBefore: &s.time}, nil)
+	s.flushAll(s.planExpiry(), nil)
 	for range 20 {
 		s.runCycle(s.newCollector())
 	}
@@ -236,4 +236,15 @@ func TestSweepsThatNeverFinishReachTheLastJournal(t *testing.T) {
 	if !firstSwept[last] {
 		t.Errorf("sweeps started at %v, expected %s among them", firstSwept, last)
 	}
+}
+
+// planExpiry returns the deletion of all points before s.time.
+func (s *simulation) planExpiry() tree.Maintenance {
+	expiry := new(tree.Expiry)
+	for rangeIndex := range uint32(rangeCount) {
+		for index := range streamsPerRange {
+			expiry.AddChanges(rangeIndex, tree.ExpiryChanges{getStreamID(rangeIndex, index): tree.NewExpiryChange(s.time)})
+		}
+	}
+	return tree.Maintenance{Expiry: expiry}
 }

@@ -13,8 +13,8 @@ import (
 // SetRetention implements peer.Node.
 func (s *Service) SetRetention(ctx context.Context, request *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
 	retention := time.Duration(request.Retention)
-	if retention != 0 && retention < cluster.MinRetention {
-		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
+	if retention != 0 && retention < series.MinRetention {
+		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, series.MinRetention)
 	}
 	err := s.changeSetting(ctx, request.Ticket, "retention", retention, cluster.SetRetention(retention))
 	if err == nil && retention > 0 {

@@ -1,7 +1,9 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -19,6 +21,9 @@ const (
 	minExpiriesPerRetention = 4
 	// maxSilentExpiryLag is the lag of the expiry clock above which the status reports a problem.
 	maxSilentExpiryLag = 24 * time.Hour
+	// A pass of the retention commits once it has planned maxPlannedBytes of rollups, or maxPlannedRanges.
+	maxPlannedBytes  = 32 << 20
+	maxPlannedRanges = 32
 )
 
 // runRetention deletes the expired points and undo records of the node's ranges, idle ones
@@ -30,9 +35,11 @@ func (s *Service) runRetention(ctx context.Context) {
 		settings, interval := state.Settings, s.FlushInterval
 		s.ApplyDeferred(ctx)
 		s.expireUndoRecords(ctx, state, startTime)
-		if settings.Retention > 0 {
-			interval = min(interval, settings.Retention/minExpiriesPerRetention)
-			s.expirePoints(ctx, settings, startTime)
+		for _, rule := range settings.ListRetentionRules() {
+			interval = min(interval, cmp.Or(rule.RawAge/minExpiriesPerRetention, interval))
+		}
+		if passStart := s.Scheduler.Now(); s.expirePoints(ctx, settings, startTime) {
+			interval = s.Scheduler.Since(passStart) // A backlog takes half of the time.
 		}
 		waitContext, cancel := s.Scheduler.WithTimeout(ctx, max(interval, minMaintenanceInterval))
 		_, _ = s.ConfigStore.WaitUntil(waitContext, func(state *cluster.State) bool { return state.Settings != settings })
@@ -40,11 +47,74 @@ func (s *Service) runRetention(ctx context.Context) {
 	}
 }
 
-func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {
-	s.runMaintenance(ctx, func(journal *cluster.Journal) (flush.Maintenance, error) {
-		cutoff, err := s.computeCutoff(ctx, journal, settings.Retention, startTime, true)
-		return flush.Maintenance{Maintenance: tree.Maintenance{ExpireBefore: &cutoff}, Settings: settings}, err
-	})
+// expirePoints does one step for each stream of the node, and reports whether another has further work.
+func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) (hasMore bool) {
+	owner, err := s.GetOwner()
+	rules := Rules(settings.ListRetentionRules())
+	if err != nil || len(rules) == 0 {
+		return false
+	}
+	now, err := s.readSafeTime(ctx, owner.GetJournal(), startTime, true)
+	if err == nil {
+		pass := &expiryPass{Service: s, owner: owner, settings: settings, planned: new(tree.Expiry)}
+		hasMore, err = pass.run(ctx, tree.ExpiryPolicy{
+			GetCutoffs: func(stream series.Stream) tree.Cutoffs { return rules.ComputeCutoffs(stream, now) }, ReadFlags: s.ReadFlags,
+		})
+	}
+	if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrSettingsChanged) {
+		slog.Warn("some points could not expire; retrying", "error", err)
+	}
+	return hasMore
+}
+
+// expiryPass plans the expiry of one range after another, and commits it in steps. Flushes continue while it plans.
+type expiryPass struct {
+	*Service
+	owner    Owner
+	settings cluster.Settings
+	planned  *tree.Expiry
+	// rangeError is the first error that has left out some streams, and commitError one that ends the pass.
+	rangeError, commitError error
+	hasCommitted            bool
+}
+
+func (p *expiryPass) run(ctx context.Context, policy tree.ExpiryPolicy) (hasMore bool, _ error) {
+	journal := p.owner.GetJournal().ID
+	for index := range uint32(len(p.ConfigStore.Snapshot().Ranges)) {
+		state := p.ConfigStore.Snapshot()
+		if state.Settings != p.settings || p.commitError != nil || ctx.Err() != nil {
+			return false, p.commitError
+		}
+		if record := state.Ranges[index]; record.Owner != journal || len(record.Pending) > 0 || len(record.Root) == 0 {
+			continue
+		}
+		hold := p.Pins.NewHold(journal)
+		isUnfinished, err := p.Trees.PlanExpiry(ctx, hold.PinRange(index).Ranges[index].Root, policy, func(changes tree.ExpiryChanges) error {
+			if p.planned.AddChanges(index, changes); p.planned.SizeBytes >= maxPlannedBytes || p.planned.CountRanges() >= maxPlannedRanges {
+				p.commitPlanned()
+			}
+			return p.commitError
+		})
+		hold.Release()
+		hasMore, p.rangeError = hasMore || isUnfinished, cmp.Or(p.rangeError, err)
+	}
+	p.commitPlanned()
+	return hasMore && p.hasCommitted, cmp.Or(p.commitError, p.rangeError)
+}
+
+func (p *expiryPass) commitPlanned() {
+	if p.planned.CountRanges() == 0 {
+		return
+	}
+	err := p.owner.MaintainTrees(flush.Maintenance{Maintenance: tree.Maintenance{Expiry: p.planned}, Settings: p.settings})
+	skipped, isPartial := errors.AsType[tree.SkippedRangesError](err)
+	if isPartial {
+		p.rangeError = cmp.Or(p.rangeError, err)
+	} else {
+		p.commitError = err
+	}
+	p.hasCommitted = p.hasCommitted || p.commitError == nil && len(skipped) < p.planned.CountRanges()
+	p.planned = new(tree.Expiry)
 }
 
 func (s *Service) expireUndoRecords(ctx context.Context, state *cluster.State, startTime time.Time) {
@@ -63,7 +133,10 @@ func (s *Service) expireUndoRecords(ctx context.Context, state *cluster.State, s
 		}
 		// Once the node has run for a whole period, each deletion from before its start has expired on any clock.
 		usesExpiryClock := s.Scheduler.Since(startTime) < state.GetUndoPeriod()
-		cutoff, err := s.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime, usesExpiryClock)
+		cutoff, err := s.readSafeTime(ctx, journal, startTime, usesExpiryClock)
+		if period := state.GetUndoPeriod(); period > 0 {
+			cutoff = cluster.ComputeExpiryCutoff(period, cluster.MaxExpiryStep, cutoff)
+		}
 		if err != nil {
 			return work, err
 		}
@@ -87,9 +160,9 @@ func (s *Service) PlanUndoExpiry(ctx context.Context, journal cluster.JournalID,
 	return flush.Maintenance{Maintenance: work, Settings: settings}, ctx.Err()
 }
 
-// computeCutoff returns the time before which data has exceeded maxAge, on the clocks of
-// the node and of its journal group, and with usesExpiryClock on the expiry clock too.
-func (s *Service) computeCutoff(ctx context.Context, journal *cluster.Journal, maxAge time.Duration, startTime time.Time, usesExpiryClock bool) (int64, error) {
+// readSafeTime returns the earliest time on the clocks of the node and of its journal group, and
+// with usesExpiryClock on the expiry clock too. One correct clock therefore prevents an early deletion.
+func (s *Service) readSafeTime(ctx context.Context, journal *cluster.Journal, startTime time.Time, usesExpiryClock bool) (int64, error) {
 	wallTime, err := s.readWallTime(ctx, journal)
 	expiryTime := wallTime
 	if err == nil && usesExpiryClock {
@@ -100,7 +173,7 @@ func (s *Service) computeCutoff(ctx context.Context, journal *cluster.Journal, m
 	}
 	// The monotonic clock keeps a forward step of all wall clocks from deleting points.
 	monotonicNow := startTime.Add(s.Scheduler.Since(startTime))
-	return cluster.ComputeExpiryCutoff(maxAge, []int64{wallTime, expiryTime, monotonicNow.UnixNano()}), nil
+	return min(wallTime, expiryTime, monotonicNow.UnixNano()), nil
 }
 
 // readWallTime returns the earliest wall clock of the node and of a majority of its journal group.
@@ -116,7 +189,7 @@ func (s *Service) readExpiryTime(ctx context.Context, wallTime int64, isConfirme
 	}
 	expiryTime, err := s.expiryClock.readTime(ctx, wallTime, isConfirmed)
 	if err == nil {
-		hasRetention := s.ConfigStore.Snapshot().Settings.Retention > 0
+		hasRetention := len(s.ConfigStore.Snapshot().Settings.ListRetentionRules()) > 0
 		s.Diagnostics.RecordExpiryClock(hasRetention && time.Duration(wallTime-expiryTime) > maxSilentExpiryLag)
 	}
 	return expiryTime, err
@@ -150,7 +223,7 @@ func (s *Service) runExpiryClock(ctx context.Context, journal *cluster.Journal) 
 		lag, err := s.updateExpiryClock(ctx, journal, false)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot update the expiry clock; retrying", "error", err)
-		} else if err == nil && lag > maxSilentExpiryLag && s.ConfigStore.Snapshot().Settings.Retention > 0 {
+		} else if err == nil && lag > maxSilentExpiryLag && len(s.ConfigStore.Snapshot().Settings.ListRetentionRules()) > 0 {
 			slog.Warn("points expire late, because the servers were stopped, their clocks have jumped or the expiry clock is damaged; "+
 				"if the clocks are right, set the retention again", "lag", lag)
 		}

@@ -19,7 +19,9 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/diagnostics"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
 )
 
 // Owner is a node during the life of one journal. Its changes fail once that journal is closed.
@@ -44,6 +46,7 @@ type ConfigStore interface {
 type TreeStore interface {
 	gc.TreeStore
 	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
+	PlanExpiry(ctx context.Context, root []byte, policy tree.ExpiryPolicy, emit func(tree.ExpiryChanges) error) (hasMore bool, _ error)
 	PlanUndoExpiry(ctx context.Context, expiry *tree.UndoExpiry, root []byte, cutoff int64) error
 	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
 }
@@ -62,6 +65,8 @@ type Dependencies struct {
 	Diagnostics  *diagnostics.Recorder
 	// GetOwner fails while the node has no open journal.
 	GetOwner func() (Owner, error)
+	// ReadFlags is that of tree.ExpiryPolicy.
+	ReadFlags func(context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
 	// SaveRevision returns once a checkpoint has at least revision.
 	SaveRevision  func(ctx context.Context, revision int64) error
 	FlushInterval time.Duration

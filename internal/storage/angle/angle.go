@@ -67,7 +67,7 @@ func MayContainWrapInAnyUnit(window series.Window) bool {
 }
 
 // VectorSum is the sum of the unit vectors of angles.
-type VectorSum struct{ sine, cosine, count float64 }
+type VectorSum struct{ Sine, Cosine, Count float64 }
 
 // AddAngles adds the finite elements of angles.
 func (s *VectorSum) AddAngles(angles []float64, fullTurn float64) {
@@ -75,9 +75,9 @@ func (s *VectorSum) AddAngles(angles []float64, fullTurn float64) {
 	for _, value := range angles {
 		if summary.IsFinite(value) {
 			sine, cosine := math.Sincos(value * radiansPerUnit)
-			s.sine += sine
-			s.cosine += cosine
-			s.count++
+			s.Sine += sine
+			s.Cosine += cosine
+			s.Count++
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (s *VectorSum) AddAngles(angles []float64, fullTurn float64) {
 // SetStatistics gives window the circular mean and standard deviation. The mean is negative only if an angle is.
 func (s *VectorSum) SetStatistics(window *series.Window, fullTurn float64) {
 	unitsPerRadian := fullTurn / RadiansPerTurn
-	sine, cosine := s.sine/s.count, s.cosine/s.count
+	sine, cosine := s.Sine/s.Count, s.Cosine/s.Count
 	window.Mean = math.Atan2(sine, cosine) * unitsPerRadian
 	if window.Mean < 0 && window.Min >= 0 {
 		window.Mean += fullTurn

@@ -119,7 +119,7 @@ func TestRelocationAndExpiryAreNoChanges(t *testing.T) {
 	r.flush(Maintenance{})
 	since := r.getVersion()
 	r.relocateAll()
-	r.flush(Maintenance{ExpireBefore: new(101 * samplePeriod)})
+	r.flush(r.expireBefore(101 * samplePeriod))
 	_, actual := r.openChanges(id, since)
 	checkSlices(t, "changes", actual, nil, isEqual)
 	_, actual = r.openChanges(id, 0)

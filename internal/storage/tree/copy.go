@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -20,6 +21,8 @@ const (
 	maxCopiedPoints = 1 << 31
 	// maxCopiedNodes is the number of bottom nodes of one stream that Copy reads at once.
 	maxCopiedNodes = 8
+	// A rollup has about the size of pointsPerRollup stored points.
+	pointsPerRollup = 12
 )
 
 // CopySelection says what Copy copies.
@@ -41,6 +44,8 @@ type streamCopy struct {
 	writer   draftWriter
 	interval series.Interval
 	stream   *treeformat.CatalogStream
+	// hasRollups says that the entries are of the stream's tree of rollups.
+	hasRollups bool
 }
 
 // Copy stores the selected data of each root in the objects objectPrefix-0, objectPrefix-1, ...
@@ -99,13 +104,13 @@ func (f *flush) copyTrees(ranges []rangeCopy, interval series.Interval) error {
 		update := &RangeUpdate{Range: selected.root.RangeIndex}
 		for index := range selected.streams {
 			stream := &selected.streams[index]
-			copies = append(copies, streamCopy{f.store.NewLoader(f.ctx), f.newDraftWriter(update, stream.ID), interval, stream})
+			copies = append(copies, streamCopy{f.store.NewLoader(f.ctx), f.newDraftWriter(update, stream.ID), interval, stream, false})
 		}
 	}
 	var pointCount atomic.Uint64
 	err := f.store.Executor.ForEach(len(copies), maxConcurrentStreams, func(index int) error {
 		count, err := copies[index].estimatePointCount(copies[index].stream.Tops)
-		if pointCount.Add(count) > maxCopiedPoints {
+		if pointCount.Add(count+copies[index].estimateRollupCost()) > maxCopiedPoints {
 			return series.Errorf(series.CodeTooLarge,
 				"a partial snapshot copies at most %d points on each node; select less, or create a whole snapshot", maxCopiedPoints)
 		}
@@ -117,8 +122,30 @@ func (f *flush) copyTrees(ranges []rangeCopy, interval series.Interval) error {
 	return f.store.Executor.ForEach(len(copies), maxConcurrentStreams, func(index int) error {
 		tops, err := copies[index].copyEntries(copies[index].stream.Tops)
 		copies[index].stream.Tops, copies[index].stream.Latest = unwrapDrafts(tops), treeformat.LatestPoint{}
-		return err
+		if err != nil {
+			return err
+		}
+		return copies[index].copyRollups()
 	})
+}
+
+// estimateRollupCost returns the number of points that are about as large as the selected rollups.
+func (c *streamCopy) estimateRollupCost() (pointCount uint64) {
+	for _, top := range c.selectEntries(c.stream.Expiry.GetRollups()) {
+		span := uint64(min(top.Last, c.interval.End) - max(top.First, c.interval.Start))
+		pointCount += min(top.Count, span/uint64(c.stream.Expiry.Width)+1) * pointsPerRollup
+	}
+	return pointCount
+}
+
+func (c *streamCopy) copyRollups() error {
+	if c.stream.Expiry == nil {
+		return nil
+	}
+	c.hasRollups, c.stream.Expiry = true, treeformat.NewExpiry(c.stream.Expiry)
+	tops, err := c.copyEntries(c.stream.Expiry.Rollups)
+	c.stream.Expiry.Rollups = unwrapDrafts(tops)
+	return err
 }
 
 func (f *flush) writeCopiedRoot(copied rangeCopy) []byte {
@@ -198,6 +225,14 @@ func (c *streamCopy) copyEntry(source *treeformat.Entry, loaded treeload.Content
 	}
 	if c.containsEntry(source) {
 		return newLeafDraft(&source.Summary, loaded.Block), nil
+	}
+	if c.hasRollups {
+		rollups, err := rollup.Decode(loaded.Block, nil)
+		rollups = slices.DeleteFunc(rollups, func(next rollup.Rollup) bool { return next.Last < c.interval.Start || next.First >= c.interval.End })
+		if len(rollups) == 0 {
+			return draft{}, err
+		}
+		return newLeafDraft(new(rollup.Summarize(rollups)), rollup.Encode(rollups)), nil
 	}
 	points, err := treeread.Part{Entry: source, Block: loaded.Block}.DecodeVersions(multirun.Points{}, true)
 	if points = points.Clip(c.interval); err != nil || len(points.Times) == 0 {

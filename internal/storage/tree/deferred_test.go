@@ -83,7 +83,7 @@ func TestStreamWithADamagedLeafStoresAndServesItsNewMutations(t *testing.T) {
 	r.getBuffer(id).UpdateTags(series.Stream{ID: id, Name: "damaged", Tags: map[string]string{"name": "other"}})
 	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{Start: 5, End: 6}})
 	r.flushDeferring()
-	r.flush(Maintenance{ExpireBefore: new(int64(0))})
+	r.flush(r.expireBefore(0))
 	require.Error(t, RequireApplied(r.state.Root))
 	require.EqualValues(t, 5, r.verify().PointCount, "the other stream is in its tree")
 	checkRaw(t, r.openStream(id), later, added)

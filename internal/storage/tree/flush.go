@@ -54,14 +54,20 @@ type RangeUpdate struct {
 	EarliestTime int64
 	// Undone holds the deletions whose undo Deltas complete.
 	Undone DeletionSet
+	// RestoredExpiries has the rollups that an undo adds. Each of its streams is in Deltas.
+	RestoredExpiries ExpiryChanges
 	// EncodeMarks is nil if the marks of Root stay valid.
 	EncodeMarks MarkEncoder
-	// WritesIndex adds sections and latest points to what the update rewrites. It needs format version 5.
+	// WritesIndex adds sections and latest points to what the update rewrites, and records expiries. It needs format version 5.
 	WritesIndex bool
 	Maintenance
 
 	// version is that of the new root, or 0 if the update does not raise it.
 	version treeformat.Version
+	// expiries is the valid part of Expiry.
+	expiries ExpiryChanges
+	// lostRollups has the spans of the damaged subtrees of rollups that a repair gives up.
+	lostRollups map[series.StreamID][]series.Interval
 	// indexedNodeLimit is the share of each stream in maxIndexedNodes.
 	indexedNodeLimit int
 	// isDamaged has the blobs of DropsDamage. losesHistory reports that it is unknown which streams the repair changes.
@@ -80,8 +86,8 @@ type RangeUpdate struct {
 // Maintenance is work that a flush does on every stream of a range, with or
 // without deltas. The zero value is none.
 type Maintenance struct {
-	// ExpireBefore, if not nil, deletes all earlier points after the deltas are applied.
-	ExpireBefore *int64
+	// Expiry, if not nil, follows the deltas.
+	Expiry *Expiry
 	// ForgetDeletionsBefore makes the deletions that precede this time permanent.
 	ForgetDeletionsBefore int64
 	// UndoExpiry, if not nil, was planned for ForgetDeletionsBefore.

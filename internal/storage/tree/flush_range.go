@@ -53,13 +53,16 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 		update.Root = trees.Encode()
 	}
 	root.RangeIndex, root.Epoch, root.Sequence = update.Range, update.Epoch, update.Sequence
+	if err := f.selectValidExpiries(&update, &root); err != nil {
+		return nil, err
+	}
 	if root.UndoLog, err = f.updateUndoLog(&update, &root); err != nil {
 		return nil, err
 	}
 	update.AddsIndex = update.AddsIndex && update.WritesIndex
 	isChanged := len(update.Deltas) > 0 || update.losesHistory || update.lostCatalog != nil || len(update.lostPoints) > 0
 	restoresCopy := update.needsSecondCopy(&root.Catalog, &root.CatalogCopy) || update.needsSecondCopy(&root.Metadata, root.LocateMetadataCopy())
-	if !isChanged && !losesNames && !restoresCopy && !update.AddsIndex && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
+	if !isChanged && !losesNames && !restoresCopy && !update.AddsIndex && len(update.expiries) == 0 && !update.Relocation.AffectsRange(update.Range) {
 		return root.Encode(), nil
 	}
 	catalogBytes := min(treeformat.CatalogExpansion*(int64(root.Catalog.Length)+int64(root.Metadata.Length)), maxCatalogBytes/2)
@@ -124,7 +127,7 @@ func (f *flush) appendFlushedStreams(
 	streams := make([]streamFlush, len(ids))
 	for index, id := range ids {
 		deltas := update.Deltas[id]
-		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas()), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
+		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas(id)), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
 	}
 	edgeNodes, err := f.prefetchEdges(ctx, update, streams)
 	if err != nil {
@@ -184,16 +187,6 @@ func (f *flush) appendFlushedStreams(
 	return updated, nil
 }
 
-// makeExpiryDeltas returns the deletion of the expired points of a stream, or nil.
-func (u *RangeUpdate) makeExpiryDeltas() []memtable.Delta {
-	if u.ExpireBefore == nil || *u.ExpireBefore == series.MinTime {
-		return nil
-	}
-	var buffer memtable.Buffer
-	buffer.DeleteInterval(series.Interval{Start: series.MinTime, End: *u.ExpireBefore})
-	return []memtable.Delta{buffer.Take()}
-}
-
 // prefetchEdges reads the nodes that an append to each stream, or a relocation, replaces at its right edge.
 func (f *flush) prefetchEdges(ctx context.Context, update *RangeUpdate, streams []streamFlush) (map[treeformat.Pointer][]treeformat.Entry, error) {
 	var edges []*treeformat.Entry
@@ -220,9 +213,7 @@ func (f *flush) prefetchEdges(ctx context.Context, update *RangeUpdate, streams 
 func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *treeload.Loader) (err error) {
 	id, changes := stream.result.ID, treeread.NewOverlay(stream.deltas)
 	if stream.stored != nil && changes.DeletesStream {
-		for index := range stream.stored.Tops {
-			f.garbage.AddSubtree(&stream.stored.Tops[index])
-		}
+		f.hintTrees(stream.stored.GetTrees())
 	} else if stream.stored != nil {
 		stream.result, stream.exists = *stream.stored, true
 	}
@@ -230,6 +221,11 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *tr
 	stream.result.Described = stream.result.Described || changes.Stream != nil && changes.Stream.Name != ""
 	if stream.result.Latest, err = f.findLatestPoint(loader.Ctx, update, stream, changes); err != nil {
 		return err
+	}
+	if stream.exists {
+		if err := f.updateExpiry(update, &stream.result, loader); err != nil {
+			return err
+		}
 	}
 	tree := &treeUpdate{shape: &f.store.Shape, garbage: &f.garbage, writer: f.newDraftWriter(update, id),
 		relocation: update.Relocation.SelectStream(update.Range, id), version: update.version, indexedNodeLimit: update.indexedNodeLimit}
@@ -245,6 +241,15 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *tr
 		tree.writer.writeSubtrees(stream.drafts, stream.getEdgeHeight())
 	}
 	return nil
+}
+
+// hintTrees adds dropped trees to the garbage.
+func (f *flush) hintTrees(trees treeformat.Trees) {
+	for _, tops := range trees {
+		for index := range tops {
+			f.garbage.AddSubtree(&tops[index])
+		}
+	}
 }
 
 // writeCatalog writes the catalog and the metadata if they changed, and updates root.
@@ -275,7 +280,7 @@ func (f *flush) writeCatalog(
 		replaceMetadata(streams)
 	}
 	hasSameTree := func(old, current treeformat.CatalogStream) bool {
-		return old.Latest.IsKnown == current.Latest.IsKnown && slices.EqualFunc(old.Tops, current.Tops, isSameEntry)
+		return old.Latest.IsKnown == current.Latest.IsKnown && slices.EqualFunc(old.Tops, current.Tops, isSameEntry) && isSameExpiry(old.Expiry, current.Expiry)
 	}
 	isSame := keepsIdentities && update.version == 0 && slices.EqualFunc(stored, updated, hasSameTree)
 	isMoved := update.Relocation.MovesBlob(&root.Catalog) || update.Relocation.MovesBlob(&root.CatalogCopy)

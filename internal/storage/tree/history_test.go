@@ -102,7 +102,13 @@ func TestFlushAddsLeafSpansToANodeOfFormatVersion1(t *testing.T) {
 func TestExpiredObjectsAreFoundWithoutReadingBottomNodes(t *testing.T) {
 	f, objects := writeHistory(t)
 	const expiredCount = 100
-	f.updates[0].ExpireBefore = new(getFrameTime(expiredCount * framesPerFlush))
+	f.updates[0].Expiry = new(Expiry)
+	policy := ExpiryPolicy{GetCutoffs: func(series.Stream) Cutoffs { return NewCutoffs(getFrameTime(expiredCount * framesPerFlush)) }}
+	_, err := f.store.PlanExpiry(t.Context(), f.updates[0].Root, policy, func(changes ExpiryChanges) error {
+		f.updates[0].Expiry.AddChanges(f.updates[0].Range, changes)
+		return nil
+	})
+	require.NoError(t, err)
 	f.flush()
 	objects.storeUsage = storeUsage{}
 	names := resolveLastHints(t, f)

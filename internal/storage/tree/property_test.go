@@ -135,11 +135,20 @@ func (r *testRange) flush(maintenance Maintenance) {
 	if r.flushCount <= r.version1FlushCount {
 		r.rewriteAsVersion1()
 	}
-	if maintenance.ExpireBefore != nil {
-		for _, model := range r.models {
-			model.deleteInterval(series.Interval{Start: series.MinTime, End: *maintenance.ExpireBefore})
+	for id, model := range r.models {
+		if maintenance.Expiry.AffectsRange(7) && maintenance.Expiry.ranges[7][id] != nil {
+			model.deleteInterval(series.Interval{Start: series.MinTime, End: maintenance.Expiry.ranges[7][id].pointsBefore})
 		}
 	}
+}
+
+// expireBefore returns the deletion of the points of all streams before end.
+func (r *testRange) expireBefore(end int64) Maintenance {
+	expiry := new(Expiry)
+	for _, id := range slices.AppendSeq(slices.Clone(testIDs[:]), maps.Keys(r.models)) {
+		expiry.AddChanges(7, ExpiryChanges{id: NewExpiryChange(end)})
+	}
+	return Maintenance{Expiry: expiry}
 }
 
 func (r *testRange) getSnapshot() treeread.RangeState {
@@ -329,7 +338,7 @@ func TestQueriesMatchAMapUnderRandomOperations(t *testing.T) {
 				r.checkRandomQueries(g, id)
 			}
 		}
-		r.flush(Maintenance{ExpireBefore: new(g.pickTime())})
+		r.flush(r.expireBefore(g.pickTime()))
 		r.checkContent()
 	})
 }

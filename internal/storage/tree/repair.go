@@ -177,12 +177,20 @@ func (f *flush) dropSubtrees(update *RangeUpdate, root *treeformat.RangeRoot, su
 	}
 	isReached := make([]bool, len(subtrees))
 	err = f.store.Executor.ForEach(len(subtrees), maxFlushReads, func(index int) (err error) {
-		isReached[index], err = reachesDamage(loader, streams.GetTops(subtrees[index].Stream.ID), &subtrees[index])
+		treeIndex := treeformat.PointTree
+		if subtrees[index].HasRollups {
+			treeIndex = treeformat.RollupTree
+		}
+		isReached[index], err = reachesDamage(loader, streams.GetTrees(subtrees[index].Stream.ID)[treeIndex], &subtrees[index])
 		return err
 	})
 	var buffer memtable.Buffer
+	update.lostRollups = map[series.StreamID][]series.Interval{}
 	for index, damage := range subtrees {
 		if isReached[index] {
+			if damage.HasRollups {
+				update.lostRollups[damage.Stream.ID] = append(update.lostRollups[damage.Stream.ID], damage.Interval)
+			}
 			buffer.DeleteInterval(damage.Interval)
 			update.Deltas[damage.Stream.ID] = append(update.Deltas[damage.Stream.ID], buffer.Take())
 		}

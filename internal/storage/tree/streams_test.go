@@ -139,7 +139,7 @@ func TestVisitStreamsMatchesAMap(t *testing.T) {
 				r.checkTogether(g, ids)
 			}
 		}
-		r.flush(Maintenance{ExpireBefore: new(g.pickTime())})
+		r.flush(r.expireBefore(g.pickTime()))
 		r.addIndex()
 		r.checkContent()
 		r.checkTogether(g, ids)

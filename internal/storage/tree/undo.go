@@ -107,6 +107,8 @@ type undoTask struct {
 	deltas treeformat.Pointer // It identifies the record.
 	// start is the time up to which the task has copied. It is series.EndOfTime once the task is finished.
 	start int64
+	// restoresRollups selects the record's rollups instead of its points.
+	restoresRollups bool
 }
 
 // PlanUndo returns the undo of the requested deletions.
@@ -129,7 +131,10 @@ func (s *Store) PlanUndo(ctx context.Context, root []byte, requested DeletionSet
 			hasOmittedDeletion = hasOmittedDeletion || requested[key] || deletion.IsUndone
 		}
 		if isAffected[id] && hasOmittedDeletion {
-			undo.tasks = append(undo.tasks, undoTask{id, record.Deltas, series.MinTime})
+			undo.tasks = append(undo.tasks, undoTask{id, record.Deltas, series.MinTime, false})
+			if record.Expiry != nil {
+				undo.tasks = append(undo.tasks, undoTask{id, record.Deltas, series.MinTime, true})
+			}
 		}
 	}
 	if missingCount := len(requested) - len(isFound); missingCount > 0 {
@@ -141,11 +146,12 @@ func (s *Store) PlanUndo(ctx context.Context, root []byte, requested DeletionSet
 // IsFinished reports whether no step remains.
 func (u *Undo) IsFinished() bool { return len(u.tasks) == 0 }
 
-// UndoStep holds the values of RangeUpdate.Deltas and RangeUpdate.Undone for one step.
+// UndoStep holds the values of the same fields of RangeUpdate for one step.
 type UndoStep struct {
 	// A delta that describes its stream has no other mutation.
-	Deltas map[series.StreamID][]memtable.Delta
-	Undone DeletionSet
+	Deltas           map[series.StreamID][]memtable.Delta
+	Undone           DeletionSet
+	RestoredExpiries ExpiryChanges
 }
 
 // PrepareStep returns a step of about maxBytes, or what it finds in stepInterval. The caller must flush it
@@ -168,20 +174,25 @@ func (u *Undo) PrepareStep(ctx context.Context, root []byte, maxBytes int) (Undo
 		if streams[task.stream] == nil {
 			streams[task.stream] = &streamStep{streamUndo: newStreamUndo(logs[task.stream], u.requested), store: u.store, root: root}
 		}
-		copier := &pointCopier{isFull: isFull}
-		if err := streams[task.stream].advanceTask(ctx, task, copier); err != nil {
+		restore := streams[task.stream].restorePoints
+		if task.restoresRollups && streams[task.stream].expiry != nil {
+			break // The task must compare its rollups with those that this step adds.
+		} else if task.restoresRollups {
+			restore = streams[task.stream].restoreRollups
+		}
+		sizeBytes, err := restore(ctx, task, isFull)
+		if err != nil {
 			return UndoStep{}, err
 		}
-		maxBytes -= copier.buffer.SizeBytes()
-		streams[task.stream].deltas = append(streams[task.stream].deltas, copier.buffer.Take())
+		maxBytes -= sizeBytes
 		if task.start == series.EndOfTime {
 			u.tasks = u.tasks[1:]
 		}
 	}
-	step := UndoStep{Deltas: map[series.StreamID][]memtable.Delta{}}
+	step := UndoStep{Deltas: map[series.StreamID][]memtable.Delta{}, RestoredExpiries: ExpiryChanges{}}
 	for id, stream := range streams {
 		slices.Reverse(stream.deltas) // The points of a later record replace those of an earlier one.
-		step.Deltas[id] = stream.deltas
+		step.Deltas[id], step.RestoredExpiries[id] = stream.deltas, stream.expiry
 	}
 	if u.IsFinished() {
 		step.Undone = u.requested
@@ -197,18 +208,36 @@ type streamStep struct {
 	// deltas has an element for each task, in their order, and at most one for the description.
 	deltas      []memtable.Delta
 	isDescribed bool
+	// expiry is set by restoreRollups.
+	expiry *ExpiryChange
+}
+
+func (s *streamStep) findRecord(task *undoTask) (recordIndex int, _ error) {
+	recordIndex, isFound := s.recordIndexes[task.deltas]
+	if !isFound {
+		return 0, series.Errorf(series.CodeNotFound, "the undo period of a deletion from stream %s has ended", task.stream)
+	}
+	return recordIndex, nil
+}
+
+// restorePoints advances task until it is finished or isFull.
+func (s *streamStep) restorePoints(ctx context.Context, task *undoTask, isFull func(addedBytes int) bool) (sizeBytes int, _ error) {
+	copier := &pointCopier{isFull: isFull}
+	err := s.advanceTask(ctx, task, copier)
+	sizeBytes = copier.buffer.SizeBytes()
+	s.deltas = append(s.deltas, copier.buffer.Take())
+	return sizeBytes, err
 }
 
 // advanceTask copies until task is finished or copier is full.
 func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *pointCopier) (err error) {
-	recordIndex, isFound := s.recordIndexes[task.deltas]
-	if !isFound {
-		return series.Errorf(series.CodeNotFound, "the undo period of a deletion from stream %s has ended", task.stream)
+	recordIndex, err := s.findRecord(task)
+	if err != nil {
+		return err
 	}
 	record := s.log[recordIndex]
 	restored := intervalset.Clip(s.listRestoredIntervals(recordIndex), series.Interval{Start: task.start, End: series.EndOfTime})
-	deletesStream := slices.ContainsFunc(record.Deletions, func(deletion treeformat.LoggedDeletion) bool { return deletion.DeletesStream })
-	needsMetadata := deletesStream && !s.isDescribed && recordIndex >= s.lastStreamDeletion
+	needsMetadata := record.DeletesStream() && !s.isDescribed && recordIndex >= s.lastStreamDeletion
 	var deltas []memtable.Delta
 	if needsMetadata || len(restored) > 0 {
 		if deltas, err = treeload.LoadParsed(s.store.NewLoader(ctx), &record.Deltas, treeformat.ParseDeltas); err != nil {

@@ -120,7 +120,7 @@ func TestRetentionFailsWhileTheUndoLogIsDamaged(t *testing.T) {
 	r.write(id, expected)
 	r.flush(Maintenance{})
 	restore := r.damageBothCopies(pages[0])
-	update := RangeUpdate{RangeState: r.state, Range: 7, Maintenance: Maintenance{ExpireBefore: new(int64(1))}}
+	update := RangeUpdate{RangeState: r.state, Range: 7, Maintenance: r.expireBefore(1)}
 	roots, err := r.store.Flush(t.Context(), "journal/expiry", []RangeUpdate{update})
 	if err == nil {
 		r.state.Root = roots[0]
@@ -178,7 +178,7 @@ func TestRetentionKeepsAnUndoLogWhoseDirectoryIsDamaged(t *testing.T) {
 	root, err := treeformat.ParseRoot(r.state.Root)
 	require.NoError(t, err)
 	restore := r.damageBothCopies(root.UndoLog.Directory)
-	r.requireRefusedFlush(Maintenance{ExpireBefore: new(int64(-1))})
+	r.requireRefusedFlush(r.expireBefore(-1))
 	restore()
 	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
 	r.checkContent()

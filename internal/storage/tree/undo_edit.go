@@ -90,13 +90,14 @@ func (e *undoLogEdit) markErased() {
 		if e.update.DropsDamage != nil {
 			intervals = slices.Concat(treeformat.ListDeletedIntervals(e.update.Deltas[id]), e.update.lostPoints[id])
 		}
-		if e.update.ExpireBefore != nil {
-			intervals = append(intervals, series.Interval{Start: series.MinTime, End: *e.update.ExpireBefore})
-		}
 		for _, record := range slices.Backward(log) {
 			// A lost point may have replaced one that an earlier record has.
 			intervals = append(intervals, lostIntervals[record.Deltas]...)
-			erased := intervalset.Clip(intervalset.Merge(slices.Concat(record.Erased, intervals)), record.ComputeSpan())
+			erased := slices.Concat(record.Erased, intervals)
+			if change := e.update.expiries[id]; change != nil {
+				erased = append(erased, change.listErased(record)...)
+			}
+			erased = intervalset.Clip(intervalset.Merge(erased), record.ComputeSpan())
 			if !slices.Equal(erased, record.Erased) && !e.isRemoved[record] {
 				record.Erased = erased
 				e.isChanged[record] = true

@@ -39,7 +39,7 @@ func (s *Store) PlanUndoExpiry(ctx context.Context, expiry *UndoExpiry, encodedR
 	}
 	objects := new(treewalk.GarbageHints)
 	walk := treewalk.NewDifferenceWalk(ctx, &s.Walker, &s.Walker, objects.AddObjectOf)
-	if err := s.Executor.ForEach(len(expired), maxConcurrentStreams, func(index int) error { return walk.VisitUndoRecord(expired[index], nil) }); err != nil {
+	if err := s.Executor.ForEach(len(expired), maxConcurrentStreams, func(index int) error { return walk.VisitUndoRecord(expired[index], treeformat.Trees{}) }); err != nil {
 		return err
 	}
 	expiry.objects[root.RangeIndex] = objects.ListObjects()
@@ -63,7 +63,5 @@ func (e *undoLogEdit) dropRecord(record *treeformat.UndoRecord) {
 		return
 	}
 	e.dropBlob(&record.Deltas)
-	for index := range record.Tops {
-		e.flush.garbage.AddSubtree(&record.Tops[index])
-	}
+	e.flush.hintTrees(record.GetTrees())
 }

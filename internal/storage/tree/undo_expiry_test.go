@@ -14,7 +14,7 @@ import (
 
 // expirePoints applies a retention, which the model replays like a deletion that is never undone.
 func (r *undoRange) expirePoints(cutoff int64) {
-	r.flush(Maintenance{ExpireBefore: &cutoff})
+	r.flush(r.expireBefore(cutoff))
 	for _, id := range testIDs {
 		expiry := memtable.MarkedDeletion{Interval: series.Interval{Start: series.MinTime, End: cutoff}}
 		r.mutations = append(r.mutations, modelMutation{id: id, deletion: expiry})

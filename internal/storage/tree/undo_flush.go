@@ -80,7 +80,7 @@ func (u *undoLogUpdate) isExpiring() bool {
 
 // isErasing reports whether the update deletes points permanently that an undo could confuse with absent ones.
 func (u *undoLogUpdate) isErasing() bool {
-	return u.update.ExpireBefore != nil || u.update.DropsDamage != nil
+	return len(u.update.expiries) > 0 || u.update.DropsDamage != nil
 }
 
 // draftUndoRecords returns a record without tops and deltas for each stream with a marked deletion, in the order of the IDs.
@@ -125,6 +125,11 @@ func (u *undoLogUpdate) appendRecords(records []treeformat.UndoRecord) error {
 		if stored := streams.FindStream(record.Stream.ID); stored != nil {
 			span := record.ComputeSpan()
 			record.Tops = treewalk.SelectOverlapping(stored.Tops, span.Start, span.End-1)
+			rollups := treewalk.SelectOverlapping(stored.Expiry.GetRollups(), span.Start, span.End-1)
+			if len(rollups) > 0 || stored.Expiry != nil && record.DeletesStream() {
+				record.Expiry = treeformat.NewExpiry(stored.Expiry)
+				record.Expiry.Rollups = rollups
+			}
 		}
 		deltas, isReplaced := u.update.undoDeltas[record.Stream.ID]
 		if !isReplaced {

@@ -26,6 +26,8 @@ type treeUpdate struct {
 	version      treeformat.Version
 	// indexedNodeLimit is the remaining number of nodes of height 2 to which the update adds sections.
 	indexedNodeLimit int
+	// rollups is nil for a tree of points. Otherwise the cursor has only deletions.
+	rollups *rollupEdit
 }
 
 // updateTops returns the new CatalogStream.tops.
@@ -85,7 +87,7 @@ func (u *treeUpdate) updateSiblings(siblings []treeformat.Entry, end int64, areT
 		result, err = u.appendUpdatedNode(result, &siblings[index], siblingEnd)
 		// updateTops needs the children of the tops and of the right edge.
 		if finished := result[:max(len(result)-1, 0)]; !areTops && sumHeldBytes(finished) > u.shape.MaxDraftBytes {
-			u.writer.writeSubtrees(finished, 0)
+			u.writeSubtrees(finished, 0)
 		}
 	}
 	return result, err
@@ -99,7 +101,8 @@ func (u *treeUpdate) appendUpdatedNode(result []draft, node *treeformat.Entry, e
 		replacements, err := u.buildSubtrees(node.Height, end)
 		return append(result, replacements...), err
 	}
-	isChanged, addsSections := someDeleted || u.cursor.HasDataBefore(end) || u.relocation.AffectsSubtree(node), u.takeIndexWork(node)
+	hasData := u.cursor.HasDataBefore(end) || u.rollups.hasRollupBefore(end)
+	isChanged, addsSections := someDeleted || hasData || u.relocation.AffectsSubtree(node), u.takeIndexWork(node)
 	if !isChanged && !addsSections {
 		return append(result, draft{Entry: *node}), nil
 	}
@@ -153,6 +156,9 @@ func (u *treeUpdate) keepsLeaf(leaf *treeformat.Entry) bool {
 
 // mergeLeaves returns the leaves that hold stored and the writes before end.
 func (u *treeUpdate) mergeLeaves(stored []treeformat.Entry, end int64) ([]draft, error) {
+	if u.rollups != nil {
+		return u.mergeRollupLeaves(stored, end)
+	}
 	u.lastLeaf, u.storedLeaves = nil, stored
 	if len(stored) > 0 && u.cursor.HasDataBefore(end) {
 		u.lastLeaf = &stored[len(stored)-1]

@@ -41,6 +41,8 @@ const (
 	// bottomNodes and upperNodes are the long-lived nodes of a sliced layout. The metadata lists are among the latter.
 	bottomNodes
 	upperNodes
+	// untilRollupExpiry blobs belong to the trees of rollups.
+	untilRollupExpiry
 	lifetimeCount
 )
 

@@ -137,7 +137,7 @@ func (c *Committer) flushTrees(
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
-			Stamp: now, EarliestTime: earliestTime, IsInherited: update.Base.Flushed.Epoch != update.Base.Epoch,
+			RestoredExpiries: update.RestoredExpiries, Stamp: now, EarliestTime: earliestTime, IsInherited: update.Base.Flushed.Epoch != update.Base.Epoch,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
 			WritesIndex:    state.Permits(cluster.FormatVersion5),
 		}
@@ -195,7 +195,7 @@ func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Updat
 		}
 	}
 	decide := cluster.RequireJoinCount(joinCount, cluster.CommitFlushes(c.config.JournalID, flushes))
-	if work.ExpireBefore != nil || work.ForgetDeletionsBefore != 0 {
+	if work.Expiry != nil || work.ForgetDeletionsBefore != 0 {
 		decide = cluster.RequireSettings(work.Settings, decide)
 	}
 	_, err := c.config.UpdateState(ctx, decide)

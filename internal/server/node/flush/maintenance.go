@@ -25,7 +25,7 @@ const (
 // Maintenance is work on trees apart from writes. The zero value is none.
 type Maintenance struct {
 	tree.Maintenance
-	// Settings are those from which ExpireBefore or ForgetDeletionsBefore was computed.
+	// Settings are those from which Expiry or ForgetDeletionsBefore was computed.
 	Settings cluster.Settings
 	// appliesDeferred marks an attempt to apply deferred mutations, without other work.
 	appliesDeferred bool
@@ -64,7 +64,7 @@ func (f *Flusher) selectAffectedRanges(work Maintenance, startIndex, limit int) 
 	ranges := f.config.GetState().Ranges
 	for nextIndex = startIndex; nextIndex < len(ranges) && len(affected) < limit; nextIndex++ {
 		record := ranges[nextIndex]
-		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index) ||
+		isAffected := work.Expiry.AffectsRange(record.Index) || work.Relocation.AffectsRange(record.Index) ||
 			work.AddsSecondCopies && tree.LacksSecondCopies(record.Root) || work.AddsIndex && tree.LacksIndex(record.Root)
 		isMaintained := record.Owner == f.config.JournalID && len(record.Pending) == 0 && len(record.Root) > 0
 		if isMaintained && (isAffected || tree.HasDeletionsBefore(record.Root, work.ForgetDeletionsBefore)) {

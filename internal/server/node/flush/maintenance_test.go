@@ -41,10 +41,12 @@ func TestSlowExpiryLetsFlushesRunAndContinuesAfterAnUnreadableRange(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		state, trees := cluster.NewState(1, 256), new(slowTrees)
 		var expected []uint32
+		expiry := new(tree.Expiry)
 		for index, record := range state.Ranges {
 			state.Ranges[index] = record.Transfer(1, 0)
 			state.Ranges[index].Root = []byte("root")
 			expected = append(expected, record.Index)
+			expiry.AddChanges(record.Index, tree.ExpiryChanges{{}: tree.NewExpiryChange(0)})
 		}
 		getState := func() *cluster.State { return state }
 		committer := NewCommitter(CommitterConfig{
@@ -56,7 +58,7 @@ func TestSlowExpiryLetsFlushesRunAndContinuesAfterAnUnreadableRange(t *testing.T
 		flusher := NewFlusher(FlusherConfig{Scheduler: task.System, JournalID: 1, Committer: committer, GetState: getState})
 		result := make(chan error, 1)
 		go func() {
-			result <- flusher.MaintainTrees(t.Context(), Maintenance{Maintenance: tree.Maintenance{ExpireBefore: new(int64)}})
+			result <- flusher.MaintainTrees(t.Context(), Maintenance{Maintenance: tree.Maintenance{Expiry: expiry}})
 		}()
 		for len(result) == 0 {
 			time.Sleep(time.Millisecond)

@@ -46,7 +46,8 @@ func (f *Flusher) CommitUndoStep(ctx context.Context, undos []RangeUndo, beginCh
 			return writebuffer.NewNotServedError(base.Index)
 		}
 		step, err := batch[index].PrepareStep(ctx, base.Root, undoStepBytes/len(batch))
-		updates[index] = writebuffer.Update{Base: base, Deltas: step.Deltas, IsUndo: true, Undone: step.Undone, Sequence: base.Flushed.Sequence}
+		updates[index] = writebuffer.Update{Base: base, Deltas: step.Deltas, IsUndo: true, Sequence: base.Flushed.Sequence,
+			Undone: step.Undone, RestoredExpiries: step.RestoredExpiries}
 		return err
 	})
 	if err != nil {

@@ -17,8 +17,9 @@ type Update struct {
 	Sequence uint64
 	// IsUndo marks Deltas that no journal has. They precede the range's deferred mutations, and cannot be deferred.
 	IsUndo bool
-	// Undone is tree.RangeUpdate.Undone.
-	Undone tree.DeletionSet
+	// Undone and RestoredExpiries are those of tree.RangeUpdate.
+	Undone           tree.DeletionSet
+	RestoredExpiries tree.ExpiryChanges
 }
 
 // Evictions lists, by range index, the streams without a mutation since the previous flush or spill. The Set has forgotten them.

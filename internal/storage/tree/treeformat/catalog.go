@@ -154,6 +154,8 @@ type CatalogStream struct {
 	// right edge as separate subtrees lets an append leave the tall ones alone.
 	Tops   []Entry
 	Latest LatestPoint
+	// Expiry is nil unless a retention has changed the stream.
+	Expiry *Expiry
 }
 
 // LatestPoint describes the point at the last time of a tree. It needs format version 5.
@@ -167,6 +169,7 @@ const (
 	flagDescribed = 1 << iota
 	flagHasLatest
 	flagLatestHasConflict
+	flagHasExpiry
 )
 
 // Catalog lists the streams of a range in the order of their IDs.
@@ -181,14 +184,6 @@ func (c Catalog) FindStream(id series.StreamID) *CatalogStream {
 		return nil
 	}
 	return &c[index]
-}
-
-// GetTops returns nil for an unknown stream.
-func (c Catalog) GetTops(id series.StreamID) []Entry {
-	if stream := c.FindStream(id); stream != nil {
-		return stream.Tops
-	}
-	return nil
 }
 
 // CatalogBlob is what the catalog pointer of a root refers to.
@@ -211,12 +206,18 @@ func (c *CatalogBlob) Encode() []byte {
 		if stream.Latest.HasConflict {
 			flags |= flagLatestHasConflict
 		}
+		if stream.Expiry != nil {
+			flags |= flagHasExpiry
+		}
 		buffer = appendEntries(append(append(buffer, stream.ID[:]...), flags), stream.Tops, &previous)
 		for index := range stream.Tops {
 			buffer = append(buffer, stream.Tops[index].Height)
 		}
 		if stream.Latest.IsKnown {
 			buffer = binary.LittleEndian.AppendUint64(buffer, math.Float64bits(stream.Latest.Value))
+		}
+		if stream.Expiry != nil {
+			buffer = stream.Expiry.appendBinary(buffer)
 		}
 	}
 	if c.History.IsEmpty() {
@@ -251,7 +252,7 @@ func readCatalogStreams(decoder *wire.Decoder) (result Catalog, sizeBytes int) {
 	result = make(Catalog, decoder.ReadCount(18))
 	var previous Pointer
 	for index := range result {
-		id, flags := decoder.ReadID(), decoder.ReadBounded(flagDescribed|flagHasLatest|flagLatestHasConflict)
+		id, flags := decoder.ReadID(), decoder.ReadBounded(flagDescribed|flagHasLatest|flagLatestHasConflict|flagHasExpiry)
 		stream := CatalogStream{ID: id, Described: flags&flagDescribed != 0, Tops: readEntries(decoder, &previous)}
 		heightLimit := uint8(MaxHeight)
 		for topIndex := range stream.Tops {
@@ -263,6 +264,10 @@ func readCatalogStreams(decoder *wire.Decoder) (result Catalog, sizeBytes int) {
 		}
 		if flags&flagHasLatest != 0 {
 			stream.Latest = LatestPoint{IsKnown: true, HasConflict: flags&flagLatestHasConflict != 0, Value: math.Float64frombits(decoder.ReadUint64())}
+		}
+		if flags&flagHasExpiry != 0 {
+			stream.Expiry = readExpiry(decoder)
+			sizeBytes += int(unsafe.Sizeof(*stream.Expiry)) + MeasureEntries(stream.Expiry.Rollups)
 		}
 		if index > 0 && CompareIDs(result[index-1].ID, stream.ID) >= 0 {
 			decoder.Failf("stream %s is out of order", stream.ID)
@@ -314,3 +319,6 @@ func (c Catalog) ForgetNames() []series.Stream {
 	}
 	return streams
 }
+
+// GetTops returns nil for an unknown stream.
+func (c Catalog) GetTops(id series.StreamID) []Entry { return c.GetTrees(id)[PointTree] }

@@ -26,6 +26,8 @@ type UndoRecord struct {
 	Deletions []LoggedDeletion // Oldest first. There is at least one.
 	// Tops is the stream's tree before the flush. Only the blobs that overlap ComputeSpan are retained.
 	Tops []Entry
+	// Expiry is that of the stream before the flush, and its rollups are retained likewise. It is nil if the deletions have not changed it.
+	Expiry *Expiry
 	// Deltas locates the mutations of the flush.
 	Deltas Pointer
 	// Erased holds, in time order, the disjoint intervals that the retention or a repair has since deleted permanently.
@@ -40,9 +42,10 @@ type LoggedDeletion struct {
 
 // The flags of a LoggedDeletion.
 const (
-	flagDeletesStream = 1
-	flagIsUndone      = 2
-	flagHasErased     = 4 // The record ends with its erased intervals.
+	flagDeletesStream   = 1
+	flagIsUndone        = 2
+	flagHasErased       = 4 // The record ends with its erased intervals.
+	flagRecordHasExpiry = 8 // Its Expiry follows those.
 )
 
 // UndoPage is the content of one blob of an undo log.
@@ -54,6 +57,11 @@ func (r *UndoRecord) GetTime() (time int64) {
 		time = max(time, r.Deletions[index].Time)
 	}
 	return time
+}
+
+// DeletesStream reports whether a deletion of r is of the whole stream.
+func (r *UndoRecord) DeletesStream() bool {
+	return slices.ContainsFunc(r.Deletions, func(deletion LoggedDeletion) bool { return deletion.DeletesStream })
 }
 
 // ComputeSpan returns the smallest interval that contains all deletions.
@@ -80,6 +88,9 @@ func (r *UndoRecord) AppendBinary(buffer []byte) []byte {
 		if len(r.Erased) > 0 {
 			flags |= flagHasErased
 		}
+		if r.Expiry != nil {
+			flags |= flagRecordHasExpiry
+		}
 		buffer = append(buffer, flags)
 	}
 	buffer = appendEntries(buffer, r.Tops, new(Pointer))
@@ -89,6 +100,9 @@ func (r *UndoRecord) AppendBinary(buffer []byte) []byte {
 	buffer = blobio.AppendPointer(buffer, &r.Deltas, new(Pointer))
 	if len(r.Erased) > 0 {
 		buffer = appendIntervalList(buffer, r.Erased)
+	}
+	if r.Expiry != nil {
+		buffer = r.Expiry.appendBinary(buffer)
 	}
 	return buffer
 }
@@ -115,7 +129,7 @@ func readUndoRecord(decoder *wire.Decoder) UndoRecord {
 		deletion := &record.Deletions[index]
 		deletion.Mark = memtable.ReadMark(decoder)
 		deletion.Interval = readInterval(decoder)
-		flags = decoder.ReadBounded(flagDeletesStream | flagIsUndone | flagHasErased)
+		flags = decoder.ReadBounded(flagDeletesStream | flagIsUndone | flagHasErased | flagRecordHasExpiry)
 		deletion.DeletesStream, deletion.IsUndone = flags&flagDeletesStream != 0, flags&flagIsUndone != 0
 	}
 	record.Tops = readEntries(decoder, new(Pointer))
@@ -125,6 +139,9 @@ func readUndoRecord(decoder *wire.Decoder) UndoRecord {
 	record.Deltas = blobio.ReadPointer(decoder, new(Pointer))
 	if flags&flagHasErased != 0 {
 		record.Erased = readIntervalList(decoder)
+	}
+	if flags&flagRecordHasExpiry != 0 {
+		record.Expiry = readExpiry(decoder)
 	}
 	return record
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -51,7 +52,7 @@ func (r *Reader) ApplyCircularMeans(ctx context.Context, windows []series.Window
 }
 
 // mayWrapInRadians reports whether all values of the stream are in the range of radians, and one of windows has a wrap in that unit.
-// It assumes that wrap instead of reading more than maxPointCount points.
+// It assumes that wrap instead of reading more than maxPointCount points, and if the points have expired.
 func (r *Reader) mayWrapInRadians(ctx context.Context, windows []series.Window, queryEnd int64, width, maxPointCount uint64) (bool, error) {
 	groups, pointCount := r.groupWrappedWindows(windows, angle.RadiansPerTurn)
 	if len(groups) == 0 {
@@ -67,7 +68,7 @@ func (r *Reader) mayWrapInRadians(ctx context.Context, windows []series.Window, 
 	if err != nil || !angle.MayContainWrap(total, angle.RadiansPerTurn) {
 		return false, err
 	}
-	if pointCount > maxPointCount {
+	if pointCount > maxPointCount || groups[0][0].Start < r.rollups.GetRollupSpan().End {
 		return true, nil
 	}
 	for index := 0; index < len(groups) && err == nil; index++ {
@@ -118,8 +119,20 @@ func (r *Reader) groupWrappedWindows(windows []series.Window, fullTurn float64) 
 func (r *Reader) computeCircularMeans(ctx context.Context, windows []*series.Window, queryEnd int64, width uint64, fullTurn float64) error {
 	getEnd := func(window *series.Window) int64 { return getWindowEnd(window, queryEnd, width) }
 	sums := make([]angle.VectorSum, len(windows))
-	index := 0
-	err := r.Raw(ctx, series.Interval{Start: windows[0].Start, End: getEnd(windows[len(windows)-1])}, func(points series.Points) error {
+	index, interval := 0, series.Interval{Start: windows[0].Start, End: getEnd(windows[len(windows)-1])}
+	err := r.VisitRollups(ctx, interval, func(next *rollup.Rollup) error {
+		for next.First >= getEnd(windows[index]) {
+			index++
+		}
+		if next.First >= windows[index].Start {
+			next.AddVectors(&sums[index], &next.Totals, fullTurn)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = r.Raw(ctx, r.clipToPoints(interval), func(points series.Points) error {
 		for ; ; index++ {
 			start, _ := slices.BinarySearch(points.Times, windows[index].Start)
 			end, _ := slices.BinarySearch(points.Times, getEnd(windows[index]))

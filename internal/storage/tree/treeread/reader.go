@@ -41,6 +41,10 @@ type Reader struct {
 	Tops   []treeformat.Entry
 	// LatestPoint describes the last point of Tops.
 	LatestPoint treeformat.LatestPoint
+	// Expiry is that of the stored stream. With pending mutations, only ReadExpiry has it.
+	Expiry *treeformat.Expiry
+	// rollups is set by WithRollups.
+	rollups *treeformat.Expiry
 	// prefetched replaces Tops where it covers a query.
 	prefetched frontier
 	Changes    *Overlay
@@ -112,7 +116,7 @@ func (s *StreamStore) openStream(ctx context.Context, state RangeState, id serie
 			return nil, err
 		}
 		if listed := streams.FindStream(id); listed != nil {
-			reader.Tops, reader.LatestPoint, reader.prefetched = listed.Tops, listed.Latest, prefetched
+			reader.Tops, reader.LatestPoint, reader.Expiry, reader.prefetched = listed.Tops, listed.Latest, listed.Expiry, prefetched
 			return reader, nil
 		}
 	}

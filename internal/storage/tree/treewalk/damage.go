@@ -36,6 +36,8 @@ type Damage struct {
 	Blob treeformat.Pointer
 	// Height is that of a damaged leaf or node.
 	Height uint8
+	// HasRollups says that it belongs to a tree of rollups.
+	HasRollups bool
 	// UndoRecord is the UndoRecord.Deltas of the record that retains the blob, if any.
 	UndoRecord treeformat.Pointer
 	Err        error

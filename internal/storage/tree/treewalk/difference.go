@@ -81,7 +81,9 @@ func (w *differenceWalk) visitStreams(batch, baseStreams treeformat.Catalog) err
 	if err != nil {
 		return err
 	}
-	visitStream := func(index int) error { return walk.visitTops(batch[index].Tops, baseStreams.GetTops(batch[index].ID)) }
+	visitStream := func(index int) error {
+		return batch[index].GetTrees().Visit(baseStreams.GetTrees(batch[index].ID), walk.visitTops)
+	}
 	if !w.isQuery {
 		return w.loader.Store.Executor.ForEach(len(batch), maxWalkedStreams, visitStream)
 	}

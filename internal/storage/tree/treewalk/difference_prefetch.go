@@ -21,7 +21,7 @@ func newEdgeFrontier(l treeload.Loader, streams, batch treeformat.Catalog) *edge
 	l.Prefetched = map[treeformat.Pointer][]treeformat.Entry{}
 	frontier := &edgeFrontier{loader: &l}
 	for index := range batch {
-		frontier.subtrees = append(frontier.subtrees, streams.GetTops(batch[index].ID))
+		frontier.subtrees = append(frontier.subtrees, streams.GetTrees(batch[index].ID)[treeformat.PointTree])
 	}
 	return frontier
 }

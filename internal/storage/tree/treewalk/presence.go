@@ -96,9 +96,9 @@ func (c *PresenceCheck) CheckChanges(ctx context.Context, encodedRoot, encodedBa
 	for batch := range slices.Chunk(streams, blobio.DefaultConcurrentReads) {
 		var tops, baseTops []treeformat.Entry
 		for _, stream := range batch {
-			tops = append(tops, stream.Tops...)
-			if baseStream := baseStreams.FindStream(stream.ID); baseStream != nil {
-				baseTops = append(baseTops, baseStream.Tops...)
+			baseTrees := baseStreams.GetTrees(stream.ID)
+			for index, tree := range stream.GetTrees() {
+				tops, baseTops = append(tops, tree...), append(baseTops, baseTrees[index]...)
 			}
 		}
 		if err := c.checkSubtrees(l, tops, baseTops); err != nil {

@@ -125,7 +125,9 @@ func (s *Walker) scanCatalogs(ctx context.Context, roots []*treeformat.RangeRoot
 
 func (t *treeSearch) visitCatalog(streams treeformat.Catalog, targets map[series.StreamID]targetList) {
 	for index := range streams {
-		t.visitEntries(streams[index].Tops, series.AllTime, targets[streams[index].ID], nil)
+		for _, tops := range streams[index].GetTrees() {
+			t.visitEntries(tops, series.AllTime, targets[streams[index].ID], nil)
+		}
 	}
 }
 

@@ -46,13 +46,16 @@ func (c *transferCheck) checkRoot(encodedRoot, encodedBase []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.walk.loader.Store.Executor.ForEach(len(streams), maxWalkedStreams, func(index int) (err error) {
-		tops, baseTops := streams[index].Tops, baseStreams.GetTops(streams[index].ID)
-		for position := 0; position < len(tops) && err == nil; position++ {
-			err = c.checkSiblings(tops[position:position+1], baseTops)
-		}
-		return err
+	return c.walk.loader.Store.Executor.ForEach(len(streams), maxWalkedStreams, func(index int) error {
+		return streams[index].GetTrees().Visit(baseStreams.GetTrees(streams[index].ID), c.checkTops)
 	})
+}
+
+func (c *transferCheck) checkTops(tops, baseTops []treeformat.Entry) (err error) {
+	for position := 0; position < len(tops) && err == nil; position++ {
+		err = c.checkSiblings(tops[position:position+1], baseTops)
+	}
+	return err
 }
 
 // checkSiblings takes entries of one height. base is in time order, and has any heights.

@@ -31,7 +31,7 @@ func (w *differenceWalk) visitUndoLog(encodedRoot, encodedBase []byte) error {
 		return err
 	}
 	return w.loader.Store.Executor.ForEach(len(records), maxWalkedStreams, func(index int) error {
-		return w.VisitUndoRecord(records[index], baseStreams.GetTops(records[index].Stream.ID))
+		return w.VisitUndoRecord(records[index], baseStreams.GetTrees(records[index].Stream.ID))
 	})
 }
 
@@ -56,12 +56,12 @@ func (w *differenceWalk) listUnsharedRecords(pages []treeformat.Pointer, base *t
 	return unshared, err
 }
 
-// VisitUndoRecord visits the blobs that record retains, unless baseTops reaches them. It omits what damage hides.
-func (w *differenceWalk) VisitUndoRecord(record *treeformat.UndoRecord, baseTops []treeformat.Entry) error {
+// VisitUndoRecord visits the blobs that record retains, unless base reaches them. It omits what damage hides.
+func (w *differenceWalk) VisitUndoRecord(record *treeformat.UndoRecord, base treeformat.Trees) error {
 	if err := w.visitBlob(&record.Deltas); err != nil {
 		return err
 	}
 	clipped := *w
 	clipped.interval = record.ComputeSpan()
-	return ignoreDamage(clipped.visitTops(record.Tops, baseTops))
+	return record.GetTrees().Visit(base, func(tops, baseTops []treeformat.Entry) error { return ignoreDamage(clipped.visitTops(tops, baseTops)) })
 }

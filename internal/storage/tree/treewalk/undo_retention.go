@@ -102,5 +102,7 @@ func (t *treeSearch) countRangeBlob(rangeIndex uint32, blob *treeformat.Pointer)
 
 func (t *treeSearch) visitUndoRecord(rangeIndex uint32, record *treeformat.UndoRecord) {
 	t.countRangeBlob(rangeIndex, &record.Deltas)
-	t.visitEntries(record.Tops, record.ComputeSpan(), t.targets[rangeIndex][record.Stream.ID], nil)
+	for _, tops := range record.GetTrees() {
+		t.visitEntries(tops, record.ComputeSpan(), t.targets[rangeIndex][record.Stream.ID], nil)
+	}
 }

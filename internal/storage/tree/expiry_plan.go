@@ -1,0 +1,241 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
+	"github.com/phasordb/phasordb/series"
+)
+
+// One step summarizes about maxStepLeaves leaves of a stream, which is an hour at 120 Hz, into at most maxStepRollupLeaves leaves.
+// All streams then advance together, so an old object becomes unreachable before a compaction would copy its remainder.
+const (
+	maxStepLeaves       = 512
+	maxStepRollupLeaves = 16
+)
+
+// Cutoffs is the retention rule of a stream at one time.
+type Cutoffs struct {
+	// The points before PointsBefore expire. Those from StatisticsBefore on leave rollups.
+	PointsBefore, StatisticsBefore int64
+	// Width is that of the rollups, and divides both times. It is 0 if they are equal.
+	Width int64
+}
+
+// NewCutoffs returns those that keep nothing before end.
+func NewCutoffs(end int64) Cutoffs { return Cutoffs{PointsBefore: end, StatisticsBefore: end} }
+
+// ExpiryPolicy is the input of PlanExpiry.
+type ExpiryPolicy struct {
+	// GetCutoffs receives an empty name if that is unknown or damaged.
+	GetCutoffs func(series.Stream) Cutoffs
+	// ReadFlags returns the flagged times of each stream in an interval, or nil for one without status words.
+	ReadFlags func(context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
+}
+
+// expiringStream is a stream that has data before its cutoffs.
+type expiringStream struct {
+	series.Stream
+	Cutoffs
+	stored *treeformat.CatalogStream
+	// interval covers the points that this step summarizes.
+	interval series.Interval
+}
+
+// expiryPlanner is one call of PlanExpiry.
+type expiryPlanner struct {
+	store   *Store
+	policy  ExpiryPolicy
+	state   RangeState
+	version treeformat.Version
+	// streamError is the first error that has left out a stream.
+	streamError error
+}
+
+// PlanExpiry passes to emit the next step for the streams of a root, in parts of bounded size. It reports whether later steps have
+// further work. An error can concern only some streams, whose points then stay. It reads the points that it summarizes, so it must not delay a flush.
+func (s *Store) PlanExpiry(ctx context.Context, encodedRoot []byte, policy ExpiryPolicy, emit func(ExpiryChanges) error) (hasMore bool, _ error) {
+	root, streams, err := s.listExpiringStreams(ctx, encodedRoot, policy.GetCutoffs)
+	if err != nil {
+		return false, err
+	}
+	p := &expiryPlanner{store: s, policy: policy, state: RangeState{Root: encodedRoot}, version: root.Version}
+	deletions := ExpiryChanges{}
+	streams = slices.DeleteFunc(streams, func(stream *expiringStream) bool {
+		if hasDataBefore(stream.stored.Tops, stream.StatisticsBefore) || stream.hasExpiredRollups() {
+			deletions[stream.ID] = NewExpiryChange(stream.StatisticsBefore)
+			deletions[stream.ID].base = &expiryBase{version: root.Version}
+			hasMore = hasMore || stream.Width > 0
+		}
+		return deletions[stream.ID] != nil
+	})
+	if err := emit(deletions); err != nil || len(streams) == 0 {
+		return hasMore, err
+	}
+	if err := RequireApplied(encodedRoot); err != nil { // The rollups would lack the deferred writes.
+		return false, err
+	}
+	groups, err := p.groupByInterval(ctx, streams)
+	if err != nil {
+		return false, err
+	}
+	for _, interval := range slices.SortedFunc(maps.Keys(groups), compareIntervals) {
+		for batch := range slices.Chunk(groups[interval], treeload.StreamsPerBatch) {
+			changes := p.summarizeBatch(ctx, batch, interval)
+			hasMore = hasMore || slices.ContainsFunc(batch, func(stream *expiringStream) bool {
+				return changes[stream.ID] != nil && interval.End < stream.PointsBefore
+			})
+			if err := cmp.Or(ctx.Err(), emit(changes)); err != nil {
+				return false, err
+			}
+		}
+	}
+	return hasMore, p.streamError
+}
+
+func compareIntervals(a, b series.Interval) int {
+	return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+}
+
+func hasDataBefore(tops []treeformat.Entry, end int64) bool {
+	return len(tops) > 0 && tops[0].First < end
+}
+
+func (s *expiringStream) hasExpiredRollups() bool {
+	rollups := s.stored.Expiry.GetRollups()
+	return len(rollups) > 0 && hasDataBefore(rollups, rollup.AlignDown(s.StatisticsBefore, s.stored.Expiry.Width))
+}
+
+func (s *Store) listExpiringStreams(ctx context.Context, encodedRoot []byte, getCutoffs func(series.Stream) Cutoffs,
+) (root treeformat.RangeRoot, streams []*expiringStream, _ error) {
+	root, catalog, err := s.LoadRoot(ctx, encodedRoot)
+	if err != nil {
+		return root, nil, err
+	}
+	metadata, err := s.NewLoader(ctx).LoadMetadata(&root)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return root, nil, err
+	}
+	for index := range catalog.Streams {
+		stored := &catalog.Streams[index]
+		stream := expiringStream{Stream: *cmp.Or(treeread.FindMetadata(metadata, stored.ID), &series.Stream{ID: stored.ID}), stored: stored}
+		if stream.Cutoffs = getCutoffs(stream.Stream); hasDataBefore(stored.Tops, stream.PointsBefore) || stream.hasExpiredRollups() {
+			streams = append(streams, new(stream))
+		}
+	}
+	return root, streams, nil
+}
+
+// groupByInterval chooses the interval of each of streams. Those of one rate and age get the same one, and can share their reads.
+func (p *expiryPlanner) groupByInterval(ctx context.Context, streams []*expiringStream) (map[series.Interval][]*expiringStream, error) {
+	failures := make([]error, len(streams))
+	err := p.store.Executor.ForEach(len(streams), maxConcurrentStreams, func(index int) error {
+		streams[index].interval, failures[index] = p.chooseInterval(ctx, streams[index])
+		return ctx.Err()
+	})
+	groups := map[series.Interval][]*expiringStream{}
+	for index, stream := range streams {
+		if p.streamError = cmp.Or(p.streamError, failures[index]); failures[index] == nil {
+			groups[stream.interval] = append(groups[stream.interval], stream)
+		}
+	}
+	return groups, err
+}
+
+func (p *expiryPlanner) chooseInterval(ctx context.Context, stream *expiringStream) (series.Interval, error) {
+	loader, tops, leafPoints := p.store.NewLoader(ctx), stream.stored.Tops, uint64(p.store.Shape.LeafPoints)
+	first, maxRollupCount := tops[0].First, maxStepRollupLeaves*leafPoints
+	pointLimit, err := findTimeAfterPoints(loader, tops, maxStepLeaves*leafPoints)
+	if err != nil {
+		return series.Interval{}, err
+	}
+	rollupLimit, err := findTimeAfterPoints(loader, tops, maxRollupCount)
+	if uint64(rollupLimit-first)/uint64(stream.Width) < maxRollupCount {
+		rollupLimit = first + int64(min(maxRollupCount*uint64(stream.Width), uint64(series.EndOfTime-first)))
+	}
+	limit, coarseWidth := min(pointLimit, rollupLimit), rollup.JoinWidths(stream.Width, int64(time.Hour))
+	end := rollup.AlignDown(limit, coarseWidth)
+	if end <= first {
+		coarseWidth, end = stream.Width, max(rollup.AlignDown(limit, stream.Width), rollup.AlignAfter(first, stream.Width))
+	}
+	start := max(rollup.AlignDown(first, coarseWidth), stream.StatisticsBefore)
+	return series.Interval{Start: start, End: min(end, stream.PointsBefore)}, err
+}
+
+// findTimeAfterPoints returns a time before which entries have about pointCount points, or series.EndOfTime if they have fewer. It reads no bottom node.
+func findTimeAfterPoints(loader *treeload.Loader, entries []treeformat.Entry, pointCount uint64) (int64, error) {
+	for index := range entries {
+		switch entry := &entries[index]; {
+		case entry.Count < pointCount:
+			pointCount -= entry.Count
+		case entry.Height <= 1:
+			return entry.Last + 1, nil
+		default:
+			children, err := loader.LoadChildren(entry)
+			if err != nil {
+				return 0, err
+			}
+			return findTimeAfterPoints(loader, children, pointCount)
+		}
+	}
+	return series.EndOfTime, nil
+}
+
+// summarizeBatch omits the streams that it cannot read, and those whose status words it cannot read.
+func (p *expiryPlanner) summarizeBatch(ctx context.Context, batch []*expiringStream, interval series.Interval) ExpiryChanges {
+	changes, err := p.summarizeStreams(ctx, batch, interval)
+	if err == nil {
+		return changes
+	}
+	p.streamError, changes = cmp.Or(p.streamError, err), ExpiryChanges{}
+	if len(batch) > 1 && !series.AsError(err).Retryable() {
+		maps.Copy(changes, p.summarizeBatch(ctx, batch[:len(batch)/2], interval))
+		maps.Copy(changes, p.summarizeBatch(ctx, batch[len(batch)/2:], interval))
+	}
+	return changes
+}
+
+func (p *expiryPlanner) summarizeStreams(ctx context.Context, batch []*expiringStream, interval series.Interval) (ExpiryChanges, error) {
+	streams, targets := make([]series.Stream, len(batch)), make([]treeread.Target, len(batch))
+	for index, stream := range batch {
+		streams[index], targets[index] = stream.Stream, treeread.Target{State: p.state, ID: stream.ID, Interval: interval}
+	}
+	flags, err := p.policy.ReadFlags(ctx, streams, interval)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]*ExpiryChange, len(batch))
+	err = admission.RunInClass(ctx, admission.Maintenance, func(ctx context.Context) error {
+		access := treeread.Access{Kind: treeread.AccessPoints}
+		return p.store.VisitStreams(ctx, targets, access, func(ctx context.Context, index int, reader *Reader, _ bool) (err error) {
+			results[index], err = p.summarizeStream(ctx, batch[index], reader.WithRollups(reader.Expiry), flags[index])
+			return err
+		})
+	})
+	changes := ExpiryChanges{}
+	for index, change := range results {
+		changes[batch[index].ID] = change
+	}
+	return changes, err
+}
+
+func (p *expiryPlanner) summarizeStream(ctx context.Context, stream *expiringStream, reader *Reader, flags *rollup.Flags) (*ExpiryChange, error) {
+	output := &rollupWriter{shape: &p.store.Shape}
+	builder := &rollup.Builder{Width: stream.Width, FullTurn: angle.InferFullTurn(stream.Stream), Flags: flags, Emit: output.addRollup,
+		FindStored: func(interval series.Interval) (series.Interval, bool, error) { return reader.FindRollup(ctx, interval) }}
+	err := reader.Raw(ctx, stream.interval, builder.AddPoints)
+	builder.Finish()
+	return &ExpiryChange{
+		pointsBefore: stream.interval.End, statisticsBefore: series.MinTime, leaves: output.takeLeaves(), width: stream.Width,
+		base: &expiryBase{version: p.version, rollups: reader.Expiry.GetRollups(), isSummarized: true},
+	}, err
+}
