@@ -33,6 +33,7 @@ type commands struct {
 	Snapshot  snapshotCommand  `cmd:"" group:"Client commands" help:"Create, list and delete snapshots."`
 	Deletions deletionsCommand `cmd:"" group:"Client commands" help:"List and undo deletions."`
 	Collect   collectCommand   `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
+	Publish   publishCommand   `cmd:"" group:"Client commands" help:"Send live or recorded streams as IEEE C37.118 data."`
 
 	Verify     verifyCommand     `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
 	Retention  retentionCommand  `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`

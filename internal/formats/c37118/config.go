@@ -131,7 +131,7 @@ func ParseConfig(frameType FrameType, body []byte) (*Config, error) {
 		problem = fmt.Sprintf("%d bytes follow DATA_RATE", len(input.data))
 	case config.TimeBase == 0 || stationCount == 0:
 		problem = fmt.Sprintf("TIME_BASE=%d NUM_PMU=%d, expected positive values", config.TimeBase, stationCount)
-	case headerBytes+config.DataBytes()+checksumBytes > MaxFrameBytes:
+	case config.DataBytes() > MaxBodyBytes:
 		problem = fmt.Sprintf("it describes %d bytes of data, which exceed a frame", config.DataBytes())
 	default:
 		return config, nil
@@ -214,19 +214,25 @@ const (
 )
 
 // EncodeConfigFrames returns the frames that carry body, which is an argument of ParseConfig.
-func EncodeConfigFrames(frameType FrameType, idCode uint16, body []byte) (frames []byte) {
-	if frameType != TypeConfig3 {
-		return Frame{Type: frameType, Version: 1, IDCode: idCode, Body: body}.AppendTo(nil)
+func EncodeConfigFrames(frameType FrameType, idCode uint16, body []byte) []byte {
+	return Frame{Type: frameType, IDCode: idCode, Body: body}.EncodeAsConfig()
+}
+
+// EncodeAsConfig is EncodeConfigFrames for frames that have the time of f.
+func (f Frame) EncodeAsConfig() (frames []byte) {
+	if f.Version = 1; f.Type != TypeConfig3 {
+		return f.AppendTo(nil)
 	}
-	const fragmentBytes = MaxFrameBytes - headerBytes - checksumBytes - 2
-	for index := uint16(1); len(body) > 0; index++ {
+	const fragmentBytes = MaxBodyBytes - 2
+	for index, body := uint16(1), f.Body; len(body) > 0; index++ {
 		fragment := body[:min(len(body), fragmentBytes)]
 		if body = body[len(fragment):]; len(body) == 0 && index == 1 {
 			index = unfragmented
 		} else if len(body) == 0 {
 			index = lastFragment
 		}
-		frames = Frame{Type: frameType, Version: 2, IDCode: idCode, Body: append(binary.BigEndian.AppendUint16(nil, index), fragment...)}.AppendTo(frames)
+		f.Version, f.Body = 2, append(binary.BigEndian.AppendUint16(nil, index), fragment...)
+		frames = f.AppendTo(frames)
 	}
 	return frames
 }

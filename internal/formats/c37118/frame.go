@@ -1,4 +1,4 @@
-// Package c37118 parses the synchrophasor protocol IEEE C37.118.2-2011 and its
+// Package c37118 parses and encodes the synchrophasor protocol IEEE C37.118.2-2011 and its
 // 2005 predecessor. It performs no I/O, and never panics on malformed input.
 package c37118
 
@@ -23,10 +23,12 @@ const (
 // Command is the body of a command frame.
 type Command uint16
 
-// The commands that a client needs.
+// The commands.
 const (
 	CommandStop        Command = 1
 	CommandStart       Command = 2
+	CommandSendHeader  Command = 3
+	CommandSendConfig1 Command = 4
 	CommandSendConfig2 Command = 5
 	CommandSendConfig3 Command = 6
 )
@@ -37,6 +39,8 @@ const (
 	checksumBytes = 2
 	// MaxFrameBytes is the largest value of FRAMESIZE.
 	MaxFrameBytes = 1<<16 - 1
+	// MaxBodyBytes is the limit of Frame.Body.
+	MaxBodyBytes = MaxFrameBytes - headerBytes - checksumBytes
 )
 
 // Frame is one message. All fields of the protocol are big-endian.

@@ -1,0 +1,2 @@
+// Package outputtest tests and benchmarks the commands publish and rules against a cluster of real processes.
+package outputtest

@@ -1,0 +1,121 @@
+//go:build e2e
+
+package outputtest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+const (
+	waitTimeout  = time.Minute
+	pollInterval = 50 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// TestOutputs shares one cluster among its subtests.
+func TestOutputs(t *testing.T) {
+	f := startFixture(t, localcluster.Config{NodeCount: 3})
+	t.Run("replay", f.testReplay)
+	t.Run("live", f.testLive)
+}
+
+type fixture struct {
+	cluster    *clustertest.Cluster
+	connection *client.Client
+	writer     *client.Writer
+}
+
+func startFixture(t testing.TB, config localcluster.Config) *fixture {
+	cluster := clustertest.Start(t, config)
+	connection := cluster.ConnectClient(t.Context())
+	return &fixture{cluster, connection, connection.NewWriter(client.WriterOptions{})}
+}
+
+// process is a running command of phasordb.
+type process struct {
+	*exec.Cmd
+	logPath string
+}
+
+func writeFile(t testing.TB, content string) string {
+	path := filepath.Join(t.TempDir(), "file.toml")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func (f *fixture) startCommand(t testing.TB, arguments ...string) *process {
+	return f.startWithPrefix(t, nil, arguments)
+}
+
+func (f *fixture) startWithPrefix(t testing.TB, prefix, arguments []string) *process {
+	line := slices.Concat(prefix, []string{clustertest.Binary(t)}, arguments, []string{"--url", f.cluster.URL()})
+	p := &process{exec.Command(line[0], line[1:]...), filepath.Join(t.TempDir(), "log")}
+	log, err := os.Create(p.logPath)
+	require.NoError(t, err)
+	defer log.Close()
+	p.Stdout, p.Stderr = log, log
+	require.NoError(t, p.Start())
+	t.Cleanup(func() {
+		p.kill()
+		if strings.Contains(p.readLog(), "DATA RACE") {
+			t.Fail()
+		}
+		if t.Failed() {
+			t.Logf("the log of %s is:\n%.8000s", arguments[0], p.readLog())
+		}
+	})
+	return p
+}
+
+func (p *process) kill() {
+	_ = p.Process.Kill() // The process may have ended.
+	_ = p.Wait()
+}
+
+func (p *process) terminate(t testing.TB) {
+	require.NoError(t, p.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, p.Wait())
+}
+
+func (p *process) readLog() string {
+	content, _ := os.ReadFile(p.logPath) // The caller finds nothing in an unreadable log.
+	return string(content)
+}
+
+func (p *process) waitForLog(t testing.TB, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return strings.Contains(p.readLog(), text) }, waitTimeout, pollInterval, "the log lacks %q", text)
+}
+
+// killOwner kills the node of a stream, which restarts when the test ends.
+func (f *fixture) killOwner(t *testing.T, name string) {
+	node := f.connection.OwnerOf(series.IDFromName(name)).Node
+	require.NoError(t, f.cluster.Kill(node))
+	t.Cleanup(func() { require.NoError(t, f.cluster.Restart(node)) })
+}
+
+func newStream(name string, tagPairs ...string) series.Stream {
+	stream := series.Named(name)
+	stream.Tags = map[string]string{}
+	for index := 0; index < len(tagPairs); index += 2 {
+		stream.Tags[tagPairs[index]] = tagPairs[index+1]
+	}
+	return stream
+}
+
+func getFrameTime(index, rate int64) int64 { return index/rate*1e9 + (index%rate*1e9+rate/2)/rate }
