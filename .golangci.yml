@@ -133,6 +133,17 @@ linters:
             - github.com/phasordb/phasordb/internal/formats
             - github.com/phasordb/phasordb/client$
             - github.com/phasordb/phasordb/internal/storage/angle
+        output:
+          list-mode: lax
+          files: ["${base-path}/internal/{publisher,rules}/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/formats
+            - github.com/phasordb/phasordb/client$
+            - github.com/phasordb/phasordb/internal/query/quantity
+            - github.com/phasordb/phasordb/internal/storage/angle
         process:
           list-mode: lax
           files: ["${base-path}/internal/process/**", "!$test"]

@@ -52,7 +52,9 @@ func runUntilReloaded[Service interface{ Run(context.Context) error }](ctx conte
 			continue
 		}
 		cancel()
-		<-result
+		if err := <-result; err != nil {
+			return nil, err
+		}
 		logger.Info("the file was reloaded")
 		return &next, nil
 	}
