@@ -43,7 +43,7 @@ func (r FleetReadReport) writeSummary(output io.Writer) {
 }
 
 // runReadsAlone writes the histories, and runs each query cold and repeated. An existing cluster is not restarted.
-func (r *run) runReadsAlone(ctx context.Context, prefix string) error {
+func (r *run) runReadsAlone(ctx context.Context, prefix string) (err error) {
 	reads := r.workload.Reads
 	if reads == nil {
 		return nil
@@ -64,6 +64,15 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) error {
 		histories[description.Name], r.historyPointCount = history, r.historyPointCount+history.CountPoints()
 	}
 	for _, description := range reads.Queries {
+		if description.Python && r.options.PeerPython == "" {
+			slog.Warn("skipping a query that needs --peer-python", "name", description.Name)
+			continue
+		}
+		if description.Python && r.python == nil {
+			if r.python, err = fleetreads.StartPythonClient(ctx, r.options.PeerPython, r.url); err != nil {
+				return err
+			}
+		}
 		r.fleetReads = append(r.fleetReads, histories[description.History].NewQuery(description))
 	}
 	for range max(reads.Rounds, 1) {
@@ -125,7 +134,7 @@ func (r *run) measureRead(ctx context.Context, query *fleetreads.Query, state st
 	runtime.GC() // The previous answer may take a gigabyte.
 	countBefore, bytesBefore := countReads()
 	meter, startedAt := monitor.NewUsageMeter(r.local), time.Now()
-	check, err := query.Run(ctx, r.client)
+	check, err := query.Run(ctx, r.client, r.python)
 	if err != nil {
 		return fmt.Errorf("read %q: %w", query.Name, err)
 	}

@@ -68,7 +68,7 @@ type Options struct {
 	Schedule *faultplan.Schedule
 	// Start, if not zero, is the time at which the load and the schedule start.
 	Start time.Time
-	// PeerPython, if not empty, is an interpreter with PyArrow, which then answers workload.Reads too.
+	// PeerPython, if not empty, is an interpreter with the package phasordb. It runs the reads that need Python, and answers all with PyArrow too.
 	PeerPython string
 	// CPUProfile, if not nil, receives a profile of this process during the load.
 	CPUProfile io.Writer
@@ -83,6 +83,7 @@ type run struct {
 	prober            *probe.Prober
 	fleet             *devices.Fleet // It is nil without devices.
 	fleetReads        []*fleetreads.Query
+	python            *fleetreads.PythonClient // It is nil unless one of fleetReads needs it.
 	historyPointCount int64
 	// victims maps the name of a victim to the names of its nodes.
 	victims   map[string][]string
@@ -110,7 +111,11 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	if r.local == nil {
 		prefix = fmt.Sprintf("bench-%d-%d", time.Now().UnixMilli(), options.Shard.Index)
 	}
-	if err := r.runReadsAlone(ctx, prefix); err != nil {
+	err = r.runReadsAlone(ctx, prefix)
+	if r.python != nil {
+		defer r.python.Close()
+	}
+	if err != nil {
 		return nil, err
 	}
 	r.load = load.New(w, r.client, load.Options{

@@ -83,10 +83,6 @@ func (h *History) RunPeer(ctx context.Context, python, directory string, profile
 
 func (q *Query) describeForPeer() peerQuery {
 	described := peerQuery{Name: q.Name, Kind: q.Kind, Streams: q.Streams, FirstFrame: q.firstFrame, EndFrame: q.endFrame, Width: int64(q.Width)}
-	if q.Kind == workload.ReadLatest {
-		described.EndFrame = countFrames(q.history.Span)
-		described.FirstFrame = described.EndFrame - 1
-	}
 	if q.Kind != workload.ReadSags {
 		described.PointCount = int64(len(q.ids)) * (described.EndFrame - described.FirstFrame)
 		return described

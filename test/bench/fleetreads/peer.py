@@ -73,12 +73,14 @@ def run_query(query: dict[str, Any]) -> int:
         selection &= (voltages[0] | voltages[1] | voltages[2] | voltages[3]) & (pc.field("value") < SAG_THRESHOLD)
     if kind in ("raw", "sags", "latest"):
         return int(dataset.to_table(columns=["stream", "time", "value"], filter=selection, fragment_readahead=64).num_rows)
+    if kind == "scan":
+        return sum(map(len, dataset.to_batches(columns=["stream", "time", "value"], filter=selection, batch_size=1 << 21)))
     # The counts of a completeness report are those of one window. The peer omits its search for gaps.
     columns = {"stream": pc.field("stream"), "window": pc.divide(pc.field("time") - get_time(first), query["Width"] or 1 << 62)}
     aggregates: list[tuple[Any, str]] = [([], "count_all")]
-    if kind == "windows":
+    if kind in ("windows", "resampled"):
         columns["value"] = pc.field("value")
-        aggregates += [("value", name) for name in ("min", "max", "sum")]
+        aggregates += [("value", name) for name in (["min", "max", "sum"] if kind == "windows" else ["mean"])]
 
     def count_points(batch: pa.RecordBatch) -> int:
         return int(pc.sum(pa.table(batch).group_by(["stream", "window"]).aggregate(aggregates)["count_all"]).as_py() or 0)

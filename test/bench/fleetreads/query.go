@@ -32,6 +32,9 @@ func (h *History) NewQuery(description workload.FleetRead) *Query {
 		FleetRead: description, history: h, firstFrame: countFrames(description.Offset), endFrame: countFrames(end),
 		interval: series.Interval{Start: startTime + int64(description.Offset), End: startTime + int64(end)},
 	}
+	if q.Kind == workload.ReadLatest {
+		q.firstFrame, q.endFrame = countFrames(h.Span)-1, countFrames(h.Span)
+	}
 	for index := 0; index < h.Streams && (q.Streams == 0 || len(q.ids) < q.Streams); index++ {
 		if q.Kind != workload.ReadSags || isVoltage(index) {
 			q.indexes, q.ids = append(q.indexes, index), append(q.ids, h.getStream(index).ID)
@@ -44,7 +47,10 @@ func (h *History) NewQuery(description workload.FleetRead) *Query {
 func (q *Query) CountStreams() int { return len(q.ids) }
 
 // Run returns once the client has the whole answer. check compares it with the history.
-func (q *Query) Run(ctx context.Context, connection *client.Client) (check func() error, err error) {
+func (q *Query) Run(ctx context.Context, connection *client.Client, python *PythonClient) (check func() error, err error) {
+	if q.Python {
+		return q.runInPython(python)
+	}
 	switch q.Kind {
 	case workload.ReadRaw:
 		results, err := connection.RawMany(ctx, q.ids, q.interval)
@@ -109,8 +115,7 @@ func (q *Query) listSags(index int) (expected []series.Excursion) {
 }
 
 func (q *Query) checkLatest(index int, actual *series.Point) bool {
-	frame := countFrames(q.history.Span) - 1
-	return actual != nil && *actual == series.Point{Time: getTime(frame), Value: q.computeValues(index, frame, frame+1)[0]}
+	return actual != nil && *actual == series.Point{Time: getTime(q.firstFrame), Value: q.computeValues(index, q.firstFrame, q.endFrame)[0]}
 }
 
 func (q *Query) checkCompleteness(_ int, actual series.CompletenessReport) bool {

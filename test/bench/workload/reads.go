@@ -41,6 +41,9 @@ const (
 	ReadLatest       FleetReadKind = "latest"
 	ReadCompleteness FleetReadKind = "completeness"
 	ReadWindows      FleetReadKind = "windows"
+	// ReadResampled has a row of one stream for each Width. ReadScan passes the table points to Dask. Both need Python.
+	ReadResampled FleetReadKind = "resampled"
+	ReadScan      FleetReadKind = "scan"
 )
 
 // FleetRead covers Span from Offset in a History. Streams, if positive, limits it to the first streams.
@@ -52,6 +55,8 @@ type FleetRead struct {
 	Span    Duration      `json:"span"`
 	Width   Duration      `json:"width"`
 	Streams int           `json:"streams"`
+	// Python replaces the Go client by the Python package.
+	Python bool `json:"python"`
 }
 
 // FindHistory returns nil for an unknown name.
@@ -71,14 +76,17 @@ func (r *Reads) validate() error {
 			return fmt.Errorf("history %q: streams, span, flush_span and sag_period must be positive", history.Name)
 		}
 	}
-	kinds := []FleetReadKind{ReadRaw, ReadSags, ReadLatest, ReadCompleteness, ReadWindows}
 	for _, query := range r.Queries {
+		kinds := []FleetReadKind{ReadRaw, ReadSags, ReadLatest, ReadCompleteness, ReadWindows}
+		if query.Python {
+			kinds = []FleetReadKind{ReadRaw, ReadLatest, ReadResampled, ReadScan}
+		}
 		switch history := r.FindHistory(query.History); {
 		case history == nil || !slices.Contains(kinds, query.Kind):
 			return fmt.Errorf("read %q: history=%q kind=%q, expected a listed history and one of %q", query.Name, query.History, query.Kind, kinds)
 		case query.Offset < 0 || query.Span < 0 || query.Offset+query.Span > history.Span:
 			return fmt.Errorf("read %q: offset=%s and span=%s exceed the history of %s", query.Name, query.Offset, query.Span, history.Span)
-		case query.Kind == ReadWindows && query.Width <= 0:
+		case (query.Kind == ReadWindows || query.Kind == ReadResampled) && query.Width <= 0:
 			return fmt.Errorf("read %q: width=%s, expected a positive duration", query.Name, query.Width)
 		}
 	}
