@@ -755,11 +755,14 @@ func (x *Warning) GetMessage() string {
 
 // Consecutive points, either as a block or as two columns.
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`   // Compressed, as in tree storage.
-	Times         []byte                 `protobuf:"bytes,3,opt,name=times,proto3" json:"times,omitempty"`   // Little-endian int64.
-	Values        []byte                 `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"` // Little-endian float64.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Count  uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Block  []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`   // Compressed, as in tree storage.
+	Times  []byte                 `protobuf:"bytes,3,opt,name=times,proto3" json:"times,omitempty"`   // Little-endian int64.
+	Values []byte                 `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"` // Little-endian float64.
+	// If block_count is not 0, the block has that many points. The chunk has those `count` of them that follow the first skip_count.
+	BlockCount    uint32 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	SkipCount     uint32 `protobuf:"varint,6,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +825,20 @@ func (x *Chunk) GetValues() []byte {
 	return nil
 }
 
+func (x *Chunk) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *Chunk) GetSkipCount() uint32 {
+	if x != nil {
+		return x.SkipCount
+	}
+	return 0
+}
+
 type WindowColumns struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Start                 []int64                `protobuf:"fixed64,1,rep,packed,name=start,proto3" json:"start,omitempty"`
@@ -832,6 +849,7 @@ type WindowColumns struct {
 	Max                   []float64              `protobuf:"fixed64,6,rep,packed,name=max,proto3" json:"max,omitempty"`
 	Stddev                []float64              `protobuf:"fixed64,7,rep,packed,name=stddev,proto3" json:"stddev,omitempty"`
 	SupportsCircularMeans bool                   `protobuf:"varint,8,opt,name=supports_circular_means,json=supportsCircularMeans,proto3" json:"supports_circular_means,omitempty"` // A node of the first two releases returns only arithmetic ones.
+	TimeDigest            []uint64               `protobuf:"fixed64,12,rep,packed,name=time_digest,json=timeDigest,proto3" json:"time_digest,omitempty"`                           // Equal values other than 0 mean equal times.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -920,6 +938,13 @@ func (x *WindowColumns) GetSupportsCircularMeans() bool {
 		return x.SupportsCircularMeans
 	}
 	return false
+}
+
+func (x *WindowColumns) GetTimeDigest() []uint64 {
+	if x != nil {
+		return x.TimeDigest
+	}
+	return nil
 }
 
 type Excursion struct {
@@ -1448,9 +1473,11 @@ type QueryRequest_Raw struct {
 	// The caller can decode Chunk.block.
 	AcceptsBlocks bool `protobuf:"varint,1,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
 	// If set, the 16-byte ID of the only run whose points are returned. Zeros denote the ordinary writes.
-	Run           []byte `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Run []byte `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	// The caller obeys Chunk.skip_count and Chunk.block_count, so the node need not decode a leaf at a bound of the interval.
+	AcceptsPartialBlocks bool `protobuf:"varint,3,opt,name=accepts_partial_blocks,json=acceptsPartialBlocks,proto3" json:"accepts_partial_blocks,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *QueryRequest_Raw) Reset() {
@@ -1497,6 +1524,13 @@ func (x *QueryRequest_Raw) GetRun() []byte {
 	return nil
 }
 
+func (x *QueryRequest_Raw) GetAcceptsPartialBlocks() bool {
+	if x != nil {
+		return x.AcceptsPartialBlocks
+	}
+	return false
+}
+
 // The non-empty windows, anchored at the start of the interval.
 type QueryRequest_Windows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1505,8 +1539,11 @@ type QueryRequest_Windows struct {
 	// mean and stddev. They are NaN if such windows have too many points to read.
 	UsesArithmeticMeans bool                       `protobuf:"varint,2,opt,name=uses_arithmetic_means,json=usesArithmeticMeans,proto3" json:"uses_arithmetic_means,omitempty"`
 	EstimatedBand       *QueryRequest_Windows_Band `protobuf:"bytes,3,opt,name=estimated_band,json=estimatedBand,proto3" json:"estimated_band,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The result has only the columns start, time_digest and count, which then includes the non-finite points.
+	// It ignores the two fields above. A node of release 0.4.0 returns ordinary windows.
+	OnlyTimeDigests bool `protobuf:"varint,8,opt,name=only_time_digests,json=onlyTimeDigests,proto3" json:"only_time_digests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QueryRequest_Windows) Reset() {
@@ -1558,6 +1595,13 @@ func (x *QueryRequest_Windows) GetEstimatedBand() *QueryRequest_Windows_Band {
 		return x.EstimatedBand
 	}
 	return nil
+}
+
+func (x *QueryRequest_Windows) GetOnlyTimeDigests() bool {
+	if x != nil {
+		return x.OnlyTimeDigests
+	}
+	return false
 }
 
 // The point next to a time, as one Chunk. It ignores the interval.
@@ -1947,7 +1991,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\x87\r\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xe9\r\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1968,14 +2012,16 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\achanges\x18\x0e \x01(\v2!.phasordb.v1.QueryRequest.ChangesH\x00R\achanges\x1aS\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
-	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a>\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1at\n" +
 	"\x03Raw\x12%\n" +
 	"\x0eaccepts_blocks\x18\x01 \x01(\bR\racceptsBlocks\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\fR\x03run\x1a\xce\x01\n" +
+	"\x03run\x18\x02 \x01(\fR\x03run\x124\n" +
+	"\x16accepts_partial_blocks\x18\x03 \x01(\bR\x14acceptsPartialBlocks\x1a\xfa\x01\n" +
 	"\aWindows\x12\x14\n" +
 	"\x05width\x18\x01 \x01(\x03R\x05width\x122\n" +
 	"\x15uses_arithmetic_means\x18\x02 \x01(\bR\x13usesArithmeticMeans\x12M\n" +
-	"\x0eestimated_band\x18\x03 \x01(\v2&.phasordb.v1.QueryRequest.Windows.BandR\restimatedBand\x1a*\n" +
+	"\x0eestimated_band\x18\x03 \x01(\v2&.phasordb.v1.QueryRequest.Windows.BandR\restimatedBand\x12*\n" +
+	"\x11only_time_digests\x18\b \x01(\bR\x0fonlyTimeDigests\x1a*\n" +
 	"\x04Band\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\x01R\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\x01R\x03max\x1a\xe0\x01\n" +
@@ -2043,12 +2089,16 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"a\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xa1\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\fR\x05times\x12\x16\n" +
-	"\x06values\x18\x04 \x01(\fR\x06values\"\xe2\x01\n" +
+	"\x06values\x18\x04 \x01(\fR\x06values\x12\x1f\n" +
+	"\vblock_count\x18\x05 \x01(\rR\n" +
+	"blockCount\x12\x1d\n" +
+	"\n" +
+	"skip_count\x18\x06 \x01(\rR\tskipCount\"\x83\x02\n" +
 	"\rWindowColumns\x12\x14\n" +
 	"\x05start\x18\x01 \x03(\x10R\x05start\x12\x14\n" +
 	"\x05count\x18\x02 \x03(\x04R\x05count\x12\x1d\n" +
@@ -2058,7 +2108,9 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04mean\x18\x05 \x03(\x01R\x04mean\x12\x10\n" +
 	"\x03max\x18\x06 \x03(\x01R\x03max\x12\x16\n" +
 	"\x06stddev\x18\a \x03(\x01R\x06stddev\x126\n" +
-	"\x17supports_circular_means\x18\b \x01(\bR\x15supportsCircularMeans\"v\n" +
+	"\x17supports_circular_means\x18\b \x01(\bR\x15supportsCircularMeans\x12\x1f\n" +
+	"\vtime_digest\x18\f \x03(\x06R\n" +
+	"timeDigest\"v\n" +
 	"\tExcursion\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x10R\x04last\x12\x14\n" +

@@ -98,6 +98,16 @@ func (m *QueryRequest_Raw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsPartialBlocks {
+		i--
+		if m.AcceptsPartialBlocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Run) > 0 {
 		i -= len(m.Run)
 		copy(dAtA[i:], m.Run)
@@ -192,6 +202,16 @@ func (m *QueryRequest_Windows) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyTimeDigests {
+		i--
+		if m.OnlyTimeDigests {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.EstimatedBand != nil {
 		size, err := m.EstimatedBand.MarshalToSizedBufferVT(dAtA[:i])
@@ -1065,6 +1085,16 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.BlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Values) > 0 {
 		i -= len(m.Values)
 		copy(dAtA[i:], m.Values)
@@ -1123,6 +1153,15 @@ func (m *WindowColumns) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TimeDigest) > 0 {
+		for iNdEx := len(m.TimeDigest) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeDigest[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimeDigest)*8))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.SupportsCircularMeans {
 		i--
@@ -1706,6 +1745,9 @@ func (m *QueryRequest_Raw) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsPartialBlocks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1741,6 +1783,9 @@ func (m *QueryRequest_Windows) SizeVT() (n int) {
 	if m.EstimatedBand != nil {
 		l = m.EstimatedBand.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyTimeDigests {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2114,6 +2159,12 @@ func (m *Chunk) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
+	}
+	if m.SkipCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2155,6 +2206,9 @@ func (m *WindowColumns) SizeVT() (n int) {
 	}
 	if m.SupportsCircularMeans {
 		n += 2
+	}
+	if len(m.TimeDigest) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TimeDigest)*8)) + len(m.TimeDigest)*8
 	}
 	n += len(m.unknownFields)
 	return n

@@ -8,12 +8,15 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	// maxScannedPoints is the size of a window up to which reading its points is faster than dividing it.
 	maxScannedPoints = 32 << 10
+	// minDigestedPoints is the number of points from which a comparison of digests is faster than reading them.
+	minDigestedPoints = 4 << 10
 	// maxStatusWindowRatio bounds the summaries of a status stream for each window of a sparser stream.
 	maxStatusWindowRatio = 4
 )
@@ -90,6 +93,10 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 	if err != nil {
 		return nil, err
 	}
+	isExcluded, err := f.findExcludedWindows(ctx, grid, statusGrid, statuses)
+	if err != nil {
+		return nil, err
+	}
 	results := slices.Clone(windows)
 	var scanned, divided []*series.Window
 	for index := range results {
@@ -103,6 +110,8 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		}
 		switch {
 		case !f.reader.mayExclude(statuses[0]):
+		case isExcluded[window.Start] && countPoints(*window) == countPoints(statuses[0]):
+			*window = newEmptyWindow(window.Start)
 		case countPoints(*window) <= maxScannedPoints:
 			scanned = append(scanned, window)
 		default:
@@ -118,15 +127,49 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 	})
 }
 
+// findExcludedWindows returns the starts of windows in which every sample has a word that excludes it. statuses are the windows of those words.
+func (f windowFilter) findExcludedWindows(ctx context.Context, grid, statusGrid WindowGrid, statuses []series.Window) (map[int64]bool, error) {
+	flagged, wordCounts, totalCount := slices.DeleteFunc(slices.Clone(statuses), f.reader.mayKeep), map[int64]uint64{}, uint64(0)
+	for _, window := range flagged {
+		wordCounts[window.Start], totalCount = countPoints(window), totalCount+countPoints(window)
+	}
+	if totalCount < minDigestedPoints || statusGrid.Width != grid.Width {
+		return nil, nil
+	}
+	ids := []series.StreamID{f.stored.Stream.ID, f.stored.inputs[0].status.ID}
+	digests, err := f.reader.Source.DigestTimes(ctx, ids, grid.coverWindows(flagged), grid.Width)
+	if err != nil {
+		return nil, err
+	}
+	hasWords, isExcluded := map[summary.WindowDigest]bool{}, map[int64]bool{}
+	for _, words := range digests[1] { // Points can arrive between the requests.
+		hasWords[words] = words.Digest != 0 && words.Count == wordCounts[words.Start]
+	}
+	for _, samples := range digests[0] {
+		isExcluded[samples.Start] = hasWords[samples]
+	}
+	return isExcluded, nil
+}
+
 // mayExclude reports whether some of the status words that window summarizes can be excluded.
 // It assumes that the words between two integers are integers.
 func (r Reader) mayExclude(window series.Window) bool {
+	return window.NonFinite > 0 || r.mayHaveWord(window, true)
+}
+
+// mayKeep reports whether some of the status words that window summarizes can keep their samples.
+func (r Reader) mayKeep(window series.Window) bool {
+	return window.Count > 0 && r.mayHaveWord(window, false)
+}
+
+// mayHaveWord reports whether series.IsFlagged can return isFlagged for a word between the extremes of window.
+func (r Reader) mayHaveWord(window series.Window, isFlagged bool) bool {
 	width := r.getBandWidth()
-	if window.NonFinite > 0 || !series.IsStatusWord(window.Min) || !series.IsStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
+	if !series.IsStatusWord(window.Min) || !series.IsStatusWord(window.Max) || window.Max-window.Min >= maxBandCount*width {
 		return true
 	}
 	for word := math.Floor(window.Min/width) * width; word <= window.Max; word += width {
-		if series.IsFlagged(word, r.StatusMask) {
+		if series.IsFlagged(word, r.StatusMask) == isFlagged {
 			return true
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // frameSource has a value and a status word at each nanosecond from 0. It counts the frames that its joins read.
@@ -47,6 +47,34 @@ func (s frameSource) Windows(ctx context.Context, id series.StreamID, interval s
 		windows = append(windows, part...)
 	}
 	return windows, nil
+}
+
+func (s frameSource) DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error) {
+	s.readCount = new(atomic.Int64)
+	return digestByScan(ctx, s, ids, WindowGrid{interval, width})
+}
+
+func (s memorySource) DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error) {
+	return digestByScan(ctx, s, ids, WindowGrid{interval, width})
+}
+
+func digestByScan(ctx context.Context, source Source, ids []series.StreamID, grid WindowGrid) ([][]summary.WindowDigest, error) {
+	results := make([][]summary.WindowDigest, len(ids))
+	for index, id := range ids {
+		for rows, err := range source.Join(ctx, []series.StreamID{id}, grid.Interval, 0) {
+			if err != nil {
+				return nil, err
+			}
+			for row, rowTime := range rows.Times {
+				if windows, start := results[index], grid.findWindow(rowTime).Start; len(windows) == 0 || windows[len(windows)-1].Start != start {
+					results[index] = append(windows, summary.WindowDigest{Start: start})
+				}
+				last := &results[index][len(results[index])-1]
+				last.Count, last.Digest = last.Count+1, last.Digest+summary.ComputeTimeDigest(rows.Times[row:row+1])
+			}
+		}
+	}
+	return results, nil
 }
 
 func formatWindow(window series.Window) string {
@@ -100,32 +128,26 @@ func TestFilteredWindows(t *testing.T) {
 		statuses[10_000] = 0x8000
 		require.LessOrEqual(t, filterFrames(t, "Hz", slices.Repeat([]float64{60}, frameCount), statuses, 40_000), int64(2000))
 	})
+	t.Run("ReadOnlyTheEdgesOfAFlaggedPeriod", func(t *testing.T) {
+		statuses := make([]float64, frameCount)
+		for frame := 10_000; frame < 90_000; frame++ {
+			statuses[frame] = 0x8000
+		}
+		require.LessOrEqual(t, filterFrames(t, "Hz", slices.Repeat([]float64{60}, frameCount), statuses, 40_000), int64(20_000))
+	})
 	t.Run("KeepSamplesBetweenFlaggedWords", func(t *testing.T) {
 		source, values, statuses := newEmptySource(100), map[int64]float64{}, map[int64]float64{}
-		for frame := range int64(1000) {
+		for frame := range int64(5000) {
 			values[2*frame], statuses[2*frame+frame%2] = 60, 0x8000
 		}
 		stored := FromStream(source.addStream("V", nil, values))
 		stored.inputs[0].status = source.addStream("status", nil, statuses)
-		grid := CoverInterval(series.Interval{End: 2000})
+		grid := CoverInterval(series.Interval{End: 10_000})
 		windows := collectResults(t, Reader{Source: source}.ScanWindows(t.Context(), stored, grid, MeanAuto))
 		actual, err := Reader{Source: source, StatusMask: series.BadStatusMask}.FilterWindows(t.Context(), stored, grid, MeanAuto, windows)
 		require.NoError(t, err)
-		require.EqualValues(t, 500, actual[0].Count)
+		require.EqualValues(t, 2500, actual[0].Count)
 	})
-}
-
-func TestKnownIssueWindowsReadEveryFlaggedSample(t *testing.T) {
-	const frameCount = 200_000
-	statuses := make([]float64, frameCount)
-	for frame := 10_000; frame < 90_000; frame++ {
-		statuses[frame] = 0x8000
-	}
-	var err error
-	if readCount := filterFrames(t, "Hz", slices.Repeat([]float64{60}, frameCount), statuses, 40_000); readCount > 20_000 {
-		err = fmt.Errorf("read %d frames, expected only those near the edges of the flagged period", readCount)
-	}
-	expectedfailure.RequireFailure(t, err, "expected only those near the edges")
 }
 
 func (frameSource) GetScheduler() task.Scheduler { return task.System }

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"iter"
+	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
@@ -19,7 +20,7 @@ const (
 	decodeTaskPoints = 32 << 10
 )
 
-var rawQuery = &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{AcceptsBlocks: true}}}
+var rawQuery = &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{AcceptsBlocks: true, AcceptsPartialBlocks: true}}}
 
 // RawMany returns the points of each of ids in interval. The results share one allocation.
 func (r Reader) RawMany(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
@@ -162,10 +163,30 @@ func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {
 			}
 			continue
 		}
-		times, _, err := codec.Decode(chunk.Block, destination.Times[:0], destination.Values[:0])
-		if err != nil || len(times) != int(chunk.Count) {
-			return series.Errorf(series.CodeDataLoss, "block of %d points decoded to %d: %v", chunk.Count, len(times), err)
+		if err := decodeBlock(chunk, destination); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+var blockBuffers = sync.Pool{New: func() any { return new(series.Points) }}
+
+// decodeBlock fills destination, which has chunk.Count points.
+func decodeBlock(chunk *pb.Chunk, destination series.Points) (err error) {
+	decoded, blockCount := &series.Points{Times: destination.Times, Values: destination.Values}, int(chunk.Count)
+	if chunk.BlockCount > 0 {
+		decoded, blockCount = blockBuffers.Get().(*series.Points), int(chunk.BlockCount)
+		defer blockBuffers.Put(decoded)
+	}
+	decoded.Times, decoded.Values, err = codec.Decode(chunk.Block, decoded.Times[:0], decoded.Values[:0])
+	if err != nil || len(decoded.Times) != blockCount || int(chunk.SkipCount)+int(chunk.Count) > blockCount {
+		return series.Errorf(series.CodeDataLoss, "block of %d points decoded to %d, for skip_count=%d count=%d: %v",
+			blockCount, len(decoded.Times), chunk.SkipCount, chunk.Count, err)
+	}
+	if chunk.BlockCount > 0 {
+		copy(destination.Times, decoded.Times[chunk.SkipCount:])
+		copy(destination.Values, decoded.Values[chunk.SkipCount:])
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -32,6 +33,19 @@ func (r Reader) EstimateWindows(ctx context.Context, ids []series.StreamID, inte
 	query.GetWindows().EstimatedBand = &pb.QueryRequest_Windows_Band{Min: minimum, Max: maximum}
 	getWindows := func(page *pb.Page) ([]series.Window, error) { return page.Windows.ToSeries() }
 	return CollectParts(ConvertPages(r.ScanPages(ctx, query, ids, interval), getWindows), len(ids))
+}
+
+// DigestTimes returns the digest of each window that has points, for each of ids. A node of release 0.4.0 returns none.
+func (r Reader) DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error) {
+	query := r.WithArithmeticMeans().NewWindowQuery(width)
+	query.GetWindows().OnlyTimeDigests = true
+	return CollectParts(ConvertPages(r.ScanPages(ctx, query, ids, interval), func(page *pb.Page) (windows []summary.WindowDigest, _ error) {
+		starts, counts, digests := page.Windows.GetStart(), page.Windows.GetCount(), page.Windows.GetTimeDigest()
+		for index := range min(len(starts), len(counts), len(digests)) {
+			windows = append(windows, summary.WindowDigest{Start: starts[index], Count: counts[index], Digest: summary.TimeDigest(digests[index])})
+		}
+		return windows, nil
+	}), len(ids))
 }
 
 // NewWindowQuery returns the query of ScanWindows.

@@ -68,20 +68,10 @@ func Append(buffer []byte, times []int64, values []float64) []byte {
 func Decode(block []byte, times []int64, values []float64) ([]int64, []float64, error) {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	work.block = append(append(work.block[:0], block...), make([]byte, windowBytes)...)
-	input := reader{padded: work.block, size: len(block)}
-
-	header, pointCount := input.readByte(), input.readUvarint()
-	if version := header >> headerVersionShift; version != formatVersion {
-		input.fail("version=%d, expected %d", version, formatVersion)
-	}
-	if pointCount == 0 || pointCount > MaxPoints {
-		input.fail("pointCount=%d, expected 1 to %d", pointCount, MaxPoints)
-	}
+	input, header, count := work.openBlock(block)
 	if input.err != nil {
 		return times, values, input.err
 	}
-	count := int(pointCount)
 	times, values = slices.Grow(times, count), slices.Grow(values, count)
 	input.readTimes(header, times[len(times):][:count])
 	work.readValues(&input, header, values[len(values):][:count])
@@ -92,4 +82,32 @@ func Decode(block []byte, times []int64, values []float64) ([]int64, []float64, 
 		return times, values, input.err
 	}
 	return times[:len(times)+count], values[:len(values)+count], nil
+}
+
+// VisitTimes calls visit with the times of block, which are valid only during that call. It does not check the values.
+func VisitTimes(block []byte, visit func(times []int64)) error {
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	input, header, count := work.openBlock(block)
+	if input.err == nil {
+		input.readTimes(header, work.deltas[:count])
+	}
+	if input.err == nil {
+		visit(work.deltas[:count])
+	}
+	return input.err
+}
+
+// openBlock returns a reader at the time column of block.
+func (w *workspace) openBlock(block []byte) (input reader, header byte, count int) {
+	w.block = append(append(w.block[:0], block...), make([]byte, windowBytes)...)
+	input = reader{padded: w.block, size: len(block)}
+	header, pointCount := input.readByte(), input.readUvarint()
+	if version := header >> headerVersionShift; version != formatVersion {
+		input.fail("version=%d, expected %d", version, formatVersion)
+	}
+	if pointCount == 0 || pointCount > MaxPoints {
+		input.fail("pointCount=%d, expected 1 to %d", pointCount, MaxPoints)
+	}
+	return input, header, int(pointCount)
 }

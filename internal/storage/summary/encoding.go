@@ -18,14 +18,20 @@ const (
 	flagBits      = iota
 )
 
-// conflictsPrefix precedes the count of conflicts, from format version 5. No encoded count starts with it.
-const conflictsPrefix = 0
+// These bytes precede the count of conflicts and the digest, from format version 5. No encoded count starts with them.
+const (
+	conflictsPrefix = 0
+	digestPrefix    = 1
+)
 
 // Append appends the encoding of s, which must not be empty. First is stored
 // as a wrapping difference from previousTime.
 func (s *Summary) Append(buffer []byte, previousTime int64) []byte {
 	if s.Conflicts > 0 {
 		buffer = binary.AppendUvarint(append(buffer, conflictsPrefix), s.Conflicts)
+	}
+	if s.TimeDigest != 0 {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, digestPrefix), uint64(s.TimeDigest))
 	}
 	header := s.Count << flagBits
 	if s.NonFinite > 0 {
@@ -63,8 +69,12 @@ func Read(decoder *wire.Decoder, previousTime int64) Summary {
 	if decoder.SkipByte(conflictsPrefix) {
 		conflictCount = decoder.ReadUvarint()
 	}
+	var digest TimeDigest
+	if decoder.SkipByte(digestPrefix) {
+		digest = TimeDigest(decoder.ReadUint64())
+	}
 	header := decoder.ReadUvarint()
-	s := Summary{Conflicts: conflictCount, Count: header >> flagBits, First: previousTime + int64(decoder.ReadUvarint())}
+	s := Summary{Conflicts: conflictCount, TimeDigest: digest, Count: header >> flagBits, First: previousTime + int64(decoder.ReadUvarint())}
 	s.Last = s.First + int64(decoder.ReadUvarint())
 	if s.Count > 1 {
 		s.MaxGap = s.computeMeanGap() + decoder.ReadUvarint()

@@ -19,7 +19,9 @@ type Summary struct {
 	NonFinite   uint64 // The NaN and infinite points, which the fields below omit.
 	// Conflicts counts the points at whose times runs have different values. All other fields describe the preferred ones.
 	Conflicts uint64
-	Min, Max  float64
+	// TimeDigest is set by a flush, from format version 5.
+	TimeDigest TimeDigest
+	Min, Max   float64
 	// Sum and SquaredDeviation (the sum of squared differences from the mean)
 	// are scaled for very large values: use Mean and StandardDeviation.
 	Sum, SquaredDeviation float64
@@ -124,6 +126,7 @@ func (s *Summary) Extend(next *Summary) {
 	s.Count += next.Count
 	s.NonFinite += next.NonFinite
 	s.Conflicts += next.Conflicts
+	s.TimeDigest = s.TimeDigest.Add(next.TimeDigest)
 }
 
 // mergeValues is the pairwise variance update of Chan, Golub and LeVeque.

@@ -103,6 +103,7 @@ func (w draftWriter) appendBlobs(blobs []newBlob, subtree *draft, height uint8) 
 	}
 	data, shape := subtree.block, &w.uploader.store.Shape
 	if height == 0 && w.writesIndex {
+		subtree.TimeDigest = computeLeafDigest(data)
 		subtree.Sections = computeLeafSections(shape, treeread.Part{Entry: &subtree.Entry, Block: data})
 	} else if height > 0 {
 		children := unwrapDrafts(subtree.children)
@@ -111,7 +112,7 @@ func (w draftWriter) appendBlobs(blobs []newBlob, subtree *draft, height uint8) 
 			subtree.LeafSpans = treeformat.ComputeLeafSpans(children)
 		}
 		if w.writesIndex {
-			subtree.Sections = computeNodeSections(shape, &subtree.Entry, children)
+			subtree.TimeDigest, subtree.Sections = computeNodeDigest(children), computeNodeSections(shape, &subtree.Entry, children)
 		}
 	}
 	subtree.block, subtree.children, subtree.heldBytes = nil, nil, 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -24,6 +25,21 @@ func LacksIndex(encodedRoot []byte) bool {
 	return root.Catalog.IsStored() && !root.IsIndexed
 }
 
+// computeLeafDigest returns Summary.TimeDigest, which is 0 for a damaged block.
+func computeLeafDigest(block []byte) (digest summary.TimeDigest) {
+	_ = codec.VisitTimes(multirun.GetPreferredBlock(block), func(times []int64) { digest = summary.ComputeTimeDigest(times) })
+	return digest
+}
+
+// computeNodeDigest returns Summary.TimeDigest.
+func computeNodeDigest(children []treeformat.Entry) summary.TimeDigest {
+	digest := children[0].TimeDigest
+	for index := 1; index < len(children); index++ {
+		digest = digest.Add(children[index].TimeDigest)
+	}
+	return digest
+}
+
 // computeLeafSections returns Entry.Sections. The list is empty for a damaged block.
 func computeLeafSections(shape *treeformat.Shape, leaf treeread.Part) treeformat.Sections {
 	if !shape.NeedsSections(leaf.Entry) {
@@ -39,7 +55,7 @@ func computeLeafSections(shape *treeformat.Shape, leaf treeread.Part) treeformat
 		}))
 		points := section.SelectPreferred(&buffer)
 		computed := summary.Compute(points.Times, points.Values)
-		computed.Conflicts = section.CountConflicts()
+		computed.Conflicts, computed.TimeDigest = section.CountConflicts(), summary.ComputeTimeDigest(points.Times)
 		sections, versions = append(sections, computed), rest
 	}
 	return treeformat.EncodeSections(sections)

@@ -272,6 +272,8 @@ func (r *testRange) checkQueries(g *generator, reader *treeread.Reader, model *s
 		width := []int64{1 + g.Int64N(g.period<<g.IntN(14)), math.MaxInt64}[g.IntN(8)/7]
 		windows := collect(r, func(emit func(series.Window) error) error { return reader.Windows(ctx, interval, width, emit) })
 		checkSlices(r, fmt.Sprintf("Windows(%v, %d)", interval, width), windows, computeWindows(points, interval.Start, width), isSameWindow)
+		checkBlocks(r, reader, interval, points)
+		checkTimeDigests(r, reader, interval, width, points)
 		threshold := series.Threshold{Value: float64(g.IntN(21) - 10), Below: g.IntN(2) == 0}
 		everyValue := series.Threshold{Value: math.Inf(-1)}
 		withMaxGap := series.Threshold{Value: threshold.Value, MaxGap: time.Duration(g.period)}

@@ -79,8 +79,8 @@ func checkVersions(t testing.TB, reader *treeread.Reader, interval series.Interv
 			return watched.Windows(ctx, interval, math.MaxInt64, func(series.Window) error { return nil })
 		},
 		"RawBlocks": func(watched *treeread.Reader) error {
-			return watched.RawBlocks(ctx, interval, func(series.Points) error { return nil }, func(_ int64, _ int, block []byte) error {
-				require.False(t, multirun.BlockHasRuns(block), "a client cannot decode the block")
+			return watched.RawBlocks(ctx, interval, true, func(series.Points) error { return nil }, func(part treeread.BlockPart) error {
+				require.False(t, multirun.BlockHasRuns(part.Block), "a client cannot decode the block")
 				return nil
 			})
 		},

@@ -336,7 +336,7 @@ func TestFirstPageOfALongQueryReadsLittle(t *testing.T) {
 	}
 	for name, query := range map[string]func(*treeread.Reader) error{
 		"blocks": func(r *treeread.Reader) error {
-			return r.WithReadAhead(16_000).RawBlocks(t.Context(), series.AllTime, func(series.Points) error { return treeread.ErrStopped }, func(int64, int, []byte) error { return treeread.ErrStopped })
+			return r.WithReadAhead(16_000).RawBlocks(t.Context(), series.AllTime, false, func(series.Points) error { return treeread.ErrStopped }, func(treeread.BlockPart) error { return treeread.ErrStopped })
 		},
 		"windows": func(r *treeread.Reader) error {
 			return r.FirstWindows(t.Context(), series.AllTime, 1e9, 100, func(series.Window) error { return treeread.ErrStopped })

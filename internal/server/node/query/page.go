@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -59,12 +60,16 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 		if len(kind.Raw.GetRun()) > 0 {
 			err = b.addRun(ctx, kind.Raw)
 		} else if kind.Raw.GetAcceptsBlocks() {
-			err = b.addBlocks(ctx)
+			err = b.addBlocks(ctx, kind.Raw.AcceptsPartialBlocks && b.remainingBytes >= minLargePageBytes)
 		} else {
 			err = b.addColumns(ctx)
 		}
 	case *pb.QueryRequest_Windows_:
-		err = b.addWindows(ctx, kind.Windows, len(request.Targets))
+		if kind.Windows.GetOnlyTimeDigests() {
+			err = b.addTimeDigests(ctx, kind.Windows.Width)
+		} else {
+			err = b.addWindows(ctx, kind.Windows, len(request.Targets))
+		}
 	case *pb.QueryRequest_Excursions_:
 		err = b.reader.Excursions(ctx, b.interval, kind.Excursions.ToSeries(), b.addExcursion)
 	case *pb.QueryRequest_Completeness_:
@@ -119,13 +124,18 @@ func (b *pageBuilder) addColumns(ctx context.Context) error {
 
 // addBlocks sends intact leaves as they are stored. It compresses the other
 // points, which costs less than copying 16 bytes for each through the RPC.
-func (b *pageBuilder) addBlocks(ctx context.Context) error {
-	addBlock := func(first int64, count int, block []byte) error {
-		err := b.reserve(first, chunkOverheadBytes+len(block))
-		if err == nil {
-			b.page.Chunks = append(b.page.Chunks, &pb.Chunk{Count: uint32(count), Block: block})
+// With acceptsParts, it also sends the leaves at the bounds as they are, which would overfill a small page.
+func (b *pageBuilder) addBlocks(ctx context.Context, acceptsParts bool) error {
+	addBlock := func(part treeread.BlockPart) error {
+		if err := b.reserve(part.First, chunkOverheadBytes+len(part.Block)); err != nil {
+			return err
 		}
-		return err
+		chunk := &pb.Chunk{Count: uint32(part.Count), Block: part.Block}
+		if part.Count < part.BlockCount {
+			chunk.BlockCount, chunk.SkipCount = uint32(part.BlockCount), uint32(part.SkipCount)
+		}
+		b.page.Chunks = append(b.page.Chunks, chunk)
+		return nil
 	}
 	pending := pointBuffers.Get().(*series.Points)
 	defer pointBuffers.Put(pending)
@@ -134,22 +144,23 @@ func (b *pageBuilder) addBlocks(ctx context.Context) error {
 		for rest := *pending; len(rest.Times) > 0 && err == nil; {
 			chunk := rest.Slice(0, min(len(rest.Times), codec.MaxPoints))
 			rest = rest.Slice(len(chunk.Times), len(rest.Times))
-			err = addBlock(chunk.Times[0], len(chunk.Times), codec.Append(make([]byte, 0, 3*len(chunk.Times)), chunk.Times, chunk.Values))
+			block := codec.Append(make([]byte, 0, 3*len(chunk.Times)), chunk.Times, chunk.Values)
+			err = addBlock(treeread.BlockPart{Block: block, First: chunk.Times[0], Count: len(chunk.Times)})
 		}
 		*pending = pending.Slice(0, 0)
 		return err
 	}
-	err := b.reader.WithReadAhead(b.remainingBytes/typicalStoredPointBytes).RawBlocks(ctx, b.interval, func(points series.Points) error {
+	err := b.reader.WithReadAhead(b.remainingBytes/typicalStoredPointBytes).RawBlocks(ctx, b.interval, acceptsParts, func(points series.Points) error {
 		pending.Times, pending.Values = append(pending.Times, points.Times...), append(pending.Values, points.Values...)
 		if len(pending.Times) < minBlockPoints {
 			return nil
 		}
 		return flushPending()
-	}, func(first int64, count int, block []byte) error {
+	}, func(part treeread.BlockPart) error {
 		if err := flushPending(); err != nil {
 			return err
 		}
-		return addBlock(first, count, block)
+		return addBlock(part)
 	})
 	if err != nil {
 		return err

@@ -108,11 +108,13 @@ type Piece struct {
 type Cursor struct {
 	Loader *treeload.Loader
 	descent
-	Deletions      DeletionSet
-	isScan         bool // The leaves of large reads stay out of the cache.
-	AcceptsBlocks  bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
-	YieldsVersions bool
-	conflicts      *conflictWatch // It may be nil.
+	Deletions     DeletionSet
+	isScan        bool // The leaves of large reads stay out of the cache.
+	AcceptsBlocks bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
+	// acceptsCrossingBlocks also yields such a leaf if it crosses a bound of the interval, unless it has a conflict.
+	acceptsCrossingBlocks bool
+	YieldsVersions        bool
+	conflicts             *conflictWatch // It may be nil.
 	// LoadLeaf, if not nil, replaces loadBatch. The cursor must then have no stored nodes.
 	LoadLeaf    func(*treeformat.Entry) (treeload.Content, error)
 	sources     sourceHeap
@@ -212,7 +214,8 @@ func (c *Cursor) VisitPieces(end int64, visit func(*Piece) error) error {
 			isAlone := second == nil || second.head > next.Last
 			if allDeleted || c.skipsAgreement && next.Conflicts == 0 && isAlone {
 				first.Parts = first.Parts[1:]
-			} else if !someDeleted && next.First >= c.interval.Start && next.Last < limit && (c.AcceptsBlocks && next.Block != nil || c.acceptsIntact(next.Entry)) {
+			} else if !someDeleted && (isAlone && c.acceptsCrossingBlocks && next.Block != nil && next.Conflicts == 0 ||
+				next.First >= c.interval.Start && next.Last < limit && (c.AcceptsBlocks && next.Block != nil || c.acceptsIntact(next.Entry))) {
 				first.Parts, current = first.Parts[1:], Piece{Part: next}
 				c.conflicts.addEntry(next.Entry)
 				err = visit(&current)

@@ -28,11 +28,8 @@ func (r *Reader) Windows(ctx context.Context, interval series.Interval, width in
 // FirstWindows is Windows for a caller that stops after about expectedCount
 // windows. It reads and computes no more than that in advance.
 func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, width int64, expectedCount int, emit func(series.Window) error) error {
-	if err := interval.Validate(); err != nil {
+	if err := validateWindows(interval, width); err != nil {
 		return err
-	}
-	if width <= 0 {
-		return series.Errorf(series.CodeInvalid, "compute windows: width=%d, expected a positive number of nanoseconds", width)
 	}
 	var partitions []series.Interval
 	if !r.prefetched.covers(interval) { // Otherwise the other streams of the query occupy the cores.
@@ -58,6 +55,27 @@ func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, wid
 		}
 	}
 	return err
+}
+
+// TimeDigests is FirstWindows for the times alone. A digest is unknown if its window has points that no flush of format version 5 has stored.
+func (r *Reader) TimeDigests(ctx context.Context, interval series.Interval, width int64, expectedCount int, emit func(summary.WindowDigest) error) error {
+	if err := validateWindows(interval, width); err != nil {
+		return err
+	}
+	summarize := func(times []int64, _ []float64) summary.Summary {
+		count := uint64(len(times))
+		return summary.Summary{Count: count, NonFinite: count, TimeDigest: summary.ComputeTimeDigest(times)}
+	}
+	return r.scanSummaries(ctx, interval, uint64(width), expectedCount, nil, summarize, func(start int64, total *summary.Summary) error {
+		return emit(summary.WindowDigest{Start: start, Count: total.Count, Digest: total.TimeDigest})
+	})
+}
+
+func validateWindows(interval series.Interval, width int64) error {
+	if err := interval.Validate(); err != nil || width > 0 {
+		return err
+	}
+	return series.Errorf(series.CodeInvalid, "compute windows: width=%d, expected a positive number of nanoseconds", width)
 }
 
 // partitionWindows divides a query that decodes many leaves among several cores.
@@ -145,6 +163,15 @@ func computeDensity(points *summary.Summary) float64 {
 func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, width uint64, expectedCount int,
 	upperNodes map[treeformat.Pointer][]treeformat.Entry, emit func(series.Window) error,
 ) error {
+	return r.scanSummaries(ctx, interval, width, expectedCount, upperNodes, summary.Compute, func(start int64, total *summary.Summary) error {
+		return emit(total.ToWindow(start))
+	})
+}
+
+// scanSummaries applies summarize to the points that no stored summary describes.
+func (r *Reader) scanSummaries(ctx context.Context, interval series.Interval, width uint64, expectedCount int,
+	upperNodes map[treeformat.Pointer][]treeformat.Entry, summarize func([]int64, []float64) summary.Summary, emit func(int64, *summary.Summary) error,
+) error {
 	grid := windowGrid{interval.Start, width}
 	var total summary.Summary
 	start := interval.Start
@@ -152,9 +179,9 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		if total.Count == 0 {
 			return nil
 		}
-		window := total.ToWindow(start)
+		err := emit(start, &total)
 		total = summary.Summary{}
-		return emit(window)
+		return err
 	}
 	advanceTo := func(time int64) (err error) {
 		if uint64(time-start) >= width {
@@ -189,7 +216,7 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 				return err
 			}
 			count := points.CountThrough(start + int64(min(width-1, uint64(series.EndOfTime-start))))
-			added := summary.Compute(points.Times[:count], points.Values[:count])
+			added := summarize(points.Times[:count], points.Values[:count])
 			total.Extend(&added)
 			points = points.Slice(count, len(points.Times))
 		}

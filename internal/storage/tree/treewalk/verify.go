@@ -238,6 +238,7 @@ func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte, base []tree
 			return err
 		}
 		actual = summary.Compute(v.points.Times, v.points.Values)
+		actual.TimeDigest = summary.ComputeTimeDigest(v.points.Times)
 		if multirun.BlockHasRuns(blob) {
 			if v.versions, err = (treeread.Part{Entry: target, Block: blob}).DecodeVersions(v.versions, true); err != nil {
 				return err
@@ -259,11 +260,14 @@ func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte, base []tree
 	return v.verifyEntries(children, base)
 }
 
-// isSameSummary tolerates rounding, which differs between processors.
+// isSameSummary tolerates rounding, which differs between processors, and an unknown digest.
 func isSameSummary(a, b summary.Summary) bool {
 	tolerance := 1e-9 * max(-a.Min, a.Max)
 	if math.Abs(a.Mean()-b.Mean()) > tolerance || math.Abs(a.StandardDeviation()-b.StandardDeviation()) > tolerance {
 		return false
+	}
+	if a.TimeDigest == 0 || b.TimeDigest == 0 {
+		a.TimeDigest = b.TimeDigest
 	}
 	a.Sum, a.SquaredDeviation = b.Sum, b.SquaredDeviation
 	return a == b
