@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/phasordb/phasordb/test/bench/workload"
@@ -26,6 +27,8 @@ const (
 	settingsDirectory = "/proc/sys/net/ipv4/"
 	// deviceQueuePackets keeps a delay of this process from causing loss.
 	deviceQueuePackets = 1 << 14
+	// The delivery of a packet runs the receiver's network stack, so a link has a queue for each processorsPerQueue.
+	processorsPerQueue = 8
 )
 
 var (
@@ -157,36 +160,55 @@ func Open(config workload.Link, seed uint64) (mark uint32, closeLink func() erro
 	}
 	mark = lastMark.Add(1)
 	name := fmt.Sprintf("link%d", mark)
-	device, err := createDevice(name)
-	if err != nil {
-		return 0, nil, fmt.Errorf("create TUN device %s: %w", name, err)
+	var queues []*os.File
+	closeQueues := func() {
+		for _, queue := range queues {
+			_ = queue.Close()
+		}
+	}
+	queueCount := max(runtime.NumCPU()/processorsPerQueue, 1)
+	for range queueCount {
+		queue, err := openQueue(name)
+		if err != nil {
+			closeQueues()
+			return 0, nil, fmt.Errorf("create TUN device %s: %w", name, err)
+		}
+		queues = append(queues, queue)
 	}
 	if err := routeMarkedPackets(name, mark); err != nil {
-		return 0, nil, errors.Join(err, device.Close())
+		closeQueues()
+		return 0, nil, err
 	}
 	direction := shaper{config: config, random: rand.New(rand.NewPCG(seed, uint64(mark)))}
-	result := make(chan error)
-	go func() { result <- direction.forwardPackets(device) }()
+	var forwarders errgroup.Group
+	for _, queue := range queues {
+		forwarders.Go(func() error {
+			if err := direction.forwardPackets(queue); !errors.Is(err, os.ErrDeadlineExceeded) {
+				return err
+			}
+			return nil
+		})
+	}
 	return mark, func() error {
-		defer device.Close()
+		defer closeQueues()
 		ruleError := runIPCommands(fmt.Sprintf("rule del fwmark %d", mark))
-		if err := device.SetReadDeadline(time.Now()); err != nil {
-			return err
+		for _, queue := range queues {
+			if err := queue.SetReadDeadline(time.Now()); err != nil {
+				return err
+			}
 		}
-		if err := <-result; !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-		return ruleError
+		return errors.Join(forwarders.Wait(), ruleError)
 	}, nil
 }
 
-// createDevice returns a TUN device, which the kernel removes with its routes when the file is closed.
-func createDevice(name string) (*os.File, error) {
+// openQueue adds a queue to a TUN device, which the kernel removes with its routes when the last one is closed.
+// The packets of one connection use one queue, so they keep their order.
+func openQueue(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
 	descriptor, err := unix.Open(tunPath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
