@@ -177,7 +177,8 @@ func (r *run) reportLatencies(results load.Results) {
 	}
 	baselineEndMs := r.getBaselineEnd()
 	if r.local != nil || !math.IsInf(baselineEndMs, 1) { // The faults of an existing cluster are unknown.
-		report.BaselineAckP99Ms = newDistribution(selectDue(writes, 0, baselineEndMs), getLatency).findQuantile(0.99)
+		baseline := newDistribution(selectDue(writes, 0, baselineEndMs), getLatency)
+		report.BaselineAckP50Ms, report.BaselineAckP99Ms = baseline.findQuantile(0.5), baseline.findQuantile(0.99)
 	}
 
 	findUnaffectedP99 := func(startMs, endMs float64) *float64 {

@@ -33,6 +33,7 @@ type Report struct {
 	AckP999Ms          float64  `json:"ack_p999_ms"`
 	UnaffectedAckP99Ms *float64 `json:"unaffected_ack_p99_ms"`
 	FaultFreeAckP99Ms  *float64 `json:"fault_free_ack_p99_ms"`
+	BaselineAckP50Ms   *float64 `json:"baseline_ack_p50_ms"`
 	BaselineAckP99Ms   *float64 `json:"baseline_ack_p99_ms"`
 	MaxServerQueueMs   *float64 `json:"max_server_queue_ms"`
 	SendLagP99Ms       float64  `json:"send_lag_p99_ms"`

@@ -54,9 +54,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	printLine("writes", "max_write_stall_ms=%.1f (at %.1f s) ack_p50_ms=%.2f ack_p99_ms=%.2f send_lag_p99_ms=%.2f",
 		r.MaxWriteStallMs, r.MaxWriteStallAtMs/1000, r.AckP50Ms, r.AckP99Ms, r.SendLagP99Ms)
-	printLine("", "baseline_ack_p99_ms=%s unaffected_ack_p99_ms=%s fault_free_ack_p99_ms=%s max_server_queue_ms=%s",
-		formatOptional(r.BaselineAckP99Ms, 2), formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2),
-		formatOptional(r.MaxServerQueueMs, 0))
+	printLine("", "baseline_ack_p50_ms=%s baseline_ack_p99_ms=%s unaffected_ack_p99_ms=%s fault_free_ack_p99_ms=%s max_server_queue_ms=%s",
+		formatOptional(r.BaselineAckP50Ms, 2), formatOptional(r.BaselineAckP99Ms, 2), formatOptional(r.UnaffectedAckP99Ms, 2),
+		formatOptional(r.FaultFreeAckP99Ms, 2), formatOptional(r.MaxServerQueueMs, 0))
 	printLine("reads", "max_read_stall_ms=%s read_p50_ms=%s read_p99_ms=%s", formatOptional(r.MaxReadStallMs, 1), formatOptional(r.ReadP50Ms, 2), formatOptional(r.ReadP99Ms, 2))
 	if r.MaxExtractMs > 0 {
 		printLine("", "max_extract_ms=%.0f", r.MaxExtractMs)
