@@ -167,7 +167,7 @@ const (
 	RestrictionNone      Restriction = "none"
 	RestrictionExcluded  Restriction = "excluded"  // The node receives no ranges.
 	RestrictionProbation Restriction = "probation" // The node receives its ranges gradually.
-	RestrictionStandby   Restriction = "standby"   // Its site is far from the others, so it receives ranges only when they are needed.
+	RestrictionStandby   Restriction = "standby"   // Its site is far from the others or is recovering, so it receives ranges only when they are needed.
 )
 
 // QuarantineStatus describes the recent failures of a node.

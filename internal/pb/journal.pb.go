@@ -1662,8 +1662,9 @@ type WatchWritersResponse struct {
 	Alive         []uint64               `protobuf:"fixed64,1,rep,packed,name=alive,proto3" json:"alive,omitempty"`
 	Failed        []uint64               `protobuf:"fixed64,2,rep,packed,name=failed,proto3" json:"failed,omitempty"`
 	Lags          []*WriterLag           `protobuf:"bytes,3,rep,name=lags,proto3" json:"lags,omitempty"`
-	SyncLag       int64                  `protobuf:"varint,4,opt,name=sync_lag,json=syncLag,proto3" json:"sync_lag,omitempty"` // The nanoseconds of the replica's longest sync since its previous report, including a running one.
-	Uptime        int64                  `protobuf:"varint,5,opt,name=uptime,proto3" json:"uptime,omitempty"`                  // The nanoseconds from the start of the replica to this report.
+	SyncLag       int64                  `protobuf:"varint,4,opt,name=sync_lag,json=syncLag,proto3" json:"sync_lag,omitempty"`             // The nanoseconds of the replica's longest sync since its previous report, including a running one.
+	Uptime        int64                  `protobuf:"varint,5,opt,name=uptime,proto3" json:"uptime,omitempty"`                              // The nanoseconds from the start of the replica to this report.
+	IsRepairing   bool                   `protobuf:"varint,6,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"` // The replica is copying missing records from its peers.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1732,13 @@ func (x *WatchWritersResponse) GetUptime() int64 {
 		return x.Uptime
 	}
 	return 0
+}
+
+func (x *WatchWritersResponse) GetIsRepairing() bool {
+	if x != nil {
+		return x.IsRepairing
+	}
+	return false
 }
 
 // The round trip time between a replica and a writer, including the time for which a message is overdue.
@@ -2440,13 +2448,14 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\raccepts_parts\x18\x04 \x01(\bR\facceptsParts\x12:\n" +
 	"\x19checkpoint_after_revision\x18\x05 \x01(\x03R\x17checkpointAfterRevision\"I\n" +
 	"\x13WatchWritersRequest\x122\n" +
-	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xa3\x01\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xc6\x01\n" +
 	"\x14WatchWritersResponse\x12\x14\n" +
 	"\x05alive\x18\x01 \x03(\x06R\x05alive\x12\x16\n" +
 	"\x06failed\x18\x02 \x03(\x06R\x06failed\x12*\n" +
 	"\x04lags\x18\x03 \x03(\v2\x16.phasordb.v1.WriterLagR\x04lags\x12\x19\n" +
 	"\bsync_lag\x18\x04 \x01(\x03R\asyncLag\x12\x16\n" +
-	"\x06uptime\x18\x05 \x01(\x03R\x06uptime\"\xeb\x01\n" +
+	"\x06uptime\x18\x05 \x01(\x03R\x06uptime\x12!\n" +
+	"\fis_repairing\x18\x06 \x01(\bR\visRepairing\"\xeb\x01\n" +
 	"\tWriterLag\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\x03R\acurrent\x12\x12\n" +

@@ -1024,6 +1024,16 @@ func (m *WatchWritersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRepairing {
+		i--
+		if m.IsRepairing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Uptime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uptime))
 		i--
@@ -1553,6 +1563,9 @@ func (m *WatchWritersResponse) SizeVT() (n int) {
 	}
 	if m.Uptime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Uptime))
+	}
+	if m.IsRepairing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -28,6 +28,7 @@ const (
 	PlacementRole_PLACEMENT_ROLE_UNSPECIFIED PlacementRole = 0 // It receives them.
 	PlacementRole_PLACEMENT_ROLE_STANDBY     PlacementRole = 1 // Its site is far from a majority of its journal group.
 	PlacementRole_PLACEMENT_ROLE_LATE        PlacementRole = 2 // It owns none, and has been excluded for a long time.
+	PlacementRole_PLACEMENT_ROLE_RECOVERING  PlacementRole = 3 // Its site has returned, and is not yet stable.
 )
 
 // Enum value maps for PlacementRole.
@@ -36,11 +37,13 @@ var (
 		0: "PLACEMENT_ROLE_UNSPECIFIED",
 		1: "PLACEMENT_ROLE_STANDBY",
 		2: "PLACEMENT_ROLE_LATE",
+		3: "PLACEMENT_ROLE_RECOVERING",
 	}
 	PlacementRole_value = map[string]int32{
 		"PLACEMENT_ROLE_UNSPECIFIED": 0,
 		"PLACEMENT_ROLE_STANDBY":     1,
 		"PLACEMENT_ROLE_LATE":        2,
+		"PLACEMENT_ROLE_RECOVERING":  3,
 	}
 )
 
@@ -1296,11 +1299,12 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12ChangeGroupRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\"\x15\n" +
-	"\x13ChangeGroupResponse*d\n" +
+	"\x13ChangeGroupResponse*\x83\x01\n" +
 	"\rPlacementRole\x12\x1e\n" +
 	"\x1aPLACEMENT_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PLACEMENT_ROLE_STANDBY\x10\x01\x12\x17\n" +
-	"\x13PLACEMENT_ROLE_LATE\x10\x022\\\n" +
+	"\x13PLACEMENT_ROLE_LATE\x10\x02\x12\x1d\n" +
+	"\x19PLACEMENT_ROLE_RECOVERING\x10\x032\\\n" +
 	"\x0eRoutingService\x12J\n" +
 	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\x90\x03\n" +
 	"\vNodeService\x12K\n" +

@@ -10,11 +10,11 @@ import (
 )
 
 func (o *observation) getRestriction(journal *cluster.Journal, isQuarantined bool) series.Restriction {
-	quarantine := o.state.Quarantines[journal.Node]
+	quarantine, role := o.state.Quarantines[journal.Node], o.nodes[journal.ID].GetRole()
 	switch {
 	case isQuarantined:
 		return series.RestrictionExcluded
-	case o.nodes[journal.ID].GetRole() == pb.PlacementRole_PLACEMENT_ROLE_STANDBY:
+	case role == pb.PlacementRole_PLACEMENT_ROLE_STANDBY || role == pb.PlacementRole_PLACEMENT_ROLE_RECOVERING:
 		return series.RestrictionStandby
 	case quarantine.IsRampingUp(o.now) && !quarantine.IsActive(o.now):
 		return series.RestrictionProbation

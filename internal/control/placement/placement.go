@@ -33,12 +33,14 @@ const (
 type Planner struct {
 	// PointsPerSecond is indexed by range, and may be nil.
 	PointsPerSecond []float32
-	// HasStaleRates means that a range has moved, and its new owner has not measured it yet.
+	// HasStaleRates means that the rates are not comparable: the load has just changed, or a range has moved and its new owner has not measured it yet.
 	HasStaleRates bool
 	// Excluded nodes receive no ranges.
 	Excluded map[cluster.JournalID]bool
 	// Standbys receive no ranges either, and rebalancing moves those that they have.
 	Standbys map[cluster.JournalID]bool
+	// RecoveringSites take no part in rebalancing. A takeover or a drain can use their nodes.
+	RecoveringSites map[cluster.Location]bool
 }
 
 func (p Planner) sumRates() (pointsPerSecond float64) {
@@ -52,6 +54,7 @@ func (p Planner) sumRates() (pointsPerSecond float64) {
 type candidate struct {
 	id     cluster.JournalID
 	host   cluster.Location
+	site   cluster.Location
 	weight float64
 	ranges []*cluster.Range
 }
@@ -69,7 +72,7 @@ func (p Planner) newPlan(state *cluster.State) *plan {
 	open := state.ListOpenJournals()
 	for _, journal := range open {
 		if !journal.Draining && !p.Excluded[journal.ID] && !p.Standbys[journal.ID] {
-			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost()}
+			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost(), site: journal.Location.GetSite()}
 			result.candidates = append(result.candidates, byID[journal.ID])
 		}
 	}

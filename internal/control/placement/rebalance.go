@@ -18,6 +18,7 @@ const (
 // moves no range that is being replayed.
 func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster.Move {
 	plan := p.newPlan(state)
+	plan.candidates = slices.DeleteFunc(plan.candidates, func(c *candidate) bool { return p.RecoveringSites[c.site] })
 	if moves := plan.emptyStandbys(state, p.Standbys); len(moves) > 0 {
 		return moves
 	}

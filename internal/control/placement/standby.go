@@ -18,38 +18,27 @@ const (
 	standbyExitRate  = NodeCapacity * 3 / 4
 	// The standby site may have maxStandbySize times the nodes of the mean preferred site.
 	maxStandbySize = 1.5
-	// After its nodes were needed, a site becomes the standby again only after standbyReentryTime.
-	standbyReentryTime = 10 * time.Second
 )
 
 // StandbySelector chooses the site whose nodes receive no ranges, because their commits would wait for a distant majority.
 //
-// Invariant: at most one site is the standby, and none while another site is lost. A cluster is sized
+// Invariant: at most one site is the standby, and none while another site is lost or recovering. A cluster is sized
 // for the loss of one site, so the preferred nodes never carry more than they would after that.
 type StandbySelector struct {
 	site cluster.Location
-	// neededAt is the last time at which the nodes of a former standby site were needed.
-	neededAt time.Time
 }
 
 // SelectStandbys returns the nodes of the standby site. quorumRoundTrips has the time of a commit in
 // each site, or is nil. planner has the rates, and the nodes that are excluded for other reasons.
 func (s *StandbySelector) SelectStandbys(
-	now time.Time, state *cluster.State, planner Planner, quorumRoundTrips map[cluster.Location]time.Duration,
+	state *cluster.State, planner Planner, quorumRoundTrips map[cluster.Location]time.Duration,
 ) map[cluster.JournalID]bool {
-	site := s.findStandbySite(state, planner, quorumRoundTrips)
-	hasEnded, isStillNeeded := s.site != "" && site != s.site, site == "" && !s.neededAt.IsZero()
-	if hasEnded || isStillNeeded {
-		s.neededAt = now
-	}
-	s.site = ""
-	if site == "" || now.Sub(s.neededAt).Abs() < standbyReentryTime {
+	if s.site = s.findStandbySite(state, planner, quorumRoundTrips); s.site == "" {
 		return nil
 	}
-	s.site = site
 	standbys := map[cluster.JournalID]bool{}
 	for _, journal := range state.ListOpenJournals() {
-		if journal.Location.GetSite() == site {
+		if journal.Location.GetSite() == s.site {
 			standbys[journal.ID] = true
 		}
 	}
@@ -79,7 +68,7 @@ func (s *StandbySelector) findStandbySite(
 		case site == farthest && isServing:
 			standbyCount++
 		case site == farthest || site == "" && !isServing:
-		case isServing && !planner.Excluded[journal.ID]:
+		case isServing && !planner.Excluded[journal.ID] && !planner.RecoveringSites[site]:
 			usableCounts[site]++
 			preferredCount++
 		default:

@@ -17,12 +17,11 @@ type standbyFixture struct {
 	selector   StandbySelector
 	state      *cluster.State
 	planner    Planner
-	now        time.Time
 	roundTrips map[cluster.Location]time.Duration
 }
 
 func newStandbyFixture() *standbyFixture {
-	f := &standbyFixture{state: makeState(6, 4), now: time.Unix(1000, 0)}
+	f := &standbyFixture{state: makeState(6, 4)}
 	for id, journal := range f.state.Journals {
 		journal.Location = cluster.Location(fmt.Sprintf("%c/rack/%s", 'a'+rune(id-1)/2, journal.Node))
 	}
@@ -31,7 +30,7 @@ func newStandbyFixture() *standbyFixture {
 }
 
 func (f *standbyFixture) listStandbys() []cluster.JournalID {
-	f.planner.Standbys = f.selector.SelectStandbys(f.now, f.state, f.planner, f.roundTrips)
+	f.planner.Standbys = f.selector.SelectStandbys(f.state, f.planner, f.roundTrips)
 	return slices.Sorted(maps.Keys(f.planner.Standbys))
 }
 
@@ -55,14 +54,14 @@ func TestStandbys(t *testing.T) {
 			require.Equal(t, test.expected, f.listStandbys())
 		})
 	}
-	t.Run("return after a wait", func(t *testing.T) {
+	t.Run("return after the recovery", func(t *testing.T) {
 		f := newStandbyFixture()
 		f.listStandbys()
 		f.planner.Excluded = map[cluster.JournalID]bool{1: true, 2: true}
 		f.listStandbys()
-		f.planner.Excluded = nil
+		f.planner.Excluded, f.planner.RecoveringSites = nil, map[cluster.Location]bool{"a": true}
 		require.Empty(t, f.listStandbys())
-		f.now = f.now.Add(standbyReentryTime)
+		f.planner.RecoveringSites = nil
 		require.Equal(t, farNodes, f.listStandbys())
 		require.Equal(t, 8, rebalanceOnce(t, f.planner, f.state))
 		require.False(t, f.state.OwnsRanges(5) || f.state.OwnsRanges(6))

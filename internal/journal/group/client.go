@@ -20,6 +20,8 @@ const callRetryDelay = 50 * time.Millisecond
 type Client struct {
 	Scheduler task.Scheduler
 	Network   peer.Network
+	// Site, if not empty, is that of the caller. A SliceReader prefers its replicas.
+	Site cluster.Location
 }
 
 // callMembers calls all members at once, and returns as soon as check accepts

@@ -26,7 +26,7 @@ const (
 	hedgeBackoffLifetime = 2 * time.Second
 )
 
-// SliceReader reads slices. It spreads ranges over the replicas, and avoids
+// SliceReader reads slices. It spreads ranges over the replicas of its site, and avoids
 // those that were recently slow or failed. It is safe for concurrent use.
 type SliceReader struct {
 	client             Client
@@ -99,14 +99,17 @@ func (r *SliceReader) raiseHedgeDelay(usedDelay time.Duration) {
 func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*cluster.Replica {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var healthy, suspected []*cluster.Replica
+	var local, remote, suspected []*cluster.Replica
 	for offset := range members {
 		member := members[(int(index)+offset)%len(members)]
-		if member.Rebuilding || member.IsExcluded || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty {
+		switch {
+		case member.Rebuilding || member.IsExcluded || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty:
 			suspected = append(suspected, member)
-		} else {
-			healthy = append(healthy, member)
+		case member.Location.GetSite() == r.client.Site:
+			local = append(local, member)
+		default:
+			remote = append(remote, member)
 		}
 	}
-	return slices.Concat(healthy, suspected)
+	return slices.Concat(local, remote, suspected)
 }

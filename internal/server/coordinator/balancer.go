@@ -81,7 +81,7 @@ func (b *balancer) reconcilePlacement(
 			elective = planner.Rebalance(state)
 		}
 		if len(elective) > 0 {
-			b.rebalancer.start(lifetime, elective)
+			b.rebalancer.start(lifetime, elective, statuses)
 		} else {
 			b.changeGroup(ctx, state, statuses)
 		}

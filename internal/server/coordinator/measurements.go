@@ -1,9 +1,8 @@
 package coordinator
 
 import (
-	"maps"
-	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/failure"
@@ -14,6 +13,8 @@ import (
 type measurements struct {
 	detector    *detector
 	ignoresLoad bool
+	rates       placement.RateTracker
+	recoveries  placement.RecoveryTracker
 	latest      atomic.Pointer[placement.Planner]
 	// standbys requires the mutex of detector.
 	standbys placement.StandbySelector
@@ -26,33 +27,27 @@ func (m *measurements) getLatest() placement.Planner {
 	return placement.Planner{}
 }
 
-// recordStatuses keeps the previous rate of a range whose owner reports none.
-func (m *measurements) recordStatuses(rangeCount int, statuses nodeStatuses, unhealthy map[cluster.JournalID]bool) {
-	rates := make([]float32, rangeCount)
-	copy(rates, m.getLatest().PointsPerSecond)
-	hasStaleRates := false
-	// The order matters, because two nodes can report a range that is moving.
-	for _, id := range slices.Sorted(maps.Keys(statuses)) {
-		status := statuses[id]
-		for position, rate := range status.PointsPerSecond {
-			rangeIndex := status.Ranges[position]
-			if rate >= 0 && !m.ignoresLoad {
-				rates[rangeIndex] = rate
-			} else if rates[rangeIndex] > 0 {
-				hasStaleRates = true
-			}
-		}
+// recordStatuses must not be called concurrently.
+func (m *measurements) recordStatuses(now time.Time, state *cluster.State, statuses nodeStatuses, unhealthy map[cluster.JournalID]bool) {
+	var planner placement.Planner
+	if !m.ignoresLoad {
+		planner = m.rates.Observe(now, len(state.Ranges), statuses)
 	}
-	m.latest.Store(&placement.Planner{PointsPerSecond: rates, HasStaleRates: hasStaleRates, Excluded: unhealthy})
+	planner.Excluded, planner.RecoveringSites = unhealthy, m.getLatest().RecoveringSites
+	m.detector.inspect(func(detector *failure.Detector) {
+		planner.RecoveringSites = m.recoveries.FindRecovering(now, state, m.completePlanner(detector, planner), m.detector.reports)
+	})
+	m.latest.Store(&planner)
 }
 
-// getPlanner also excludes the nodes that the failure detector does, and selects the standbys.
-func (m *measurements) getPlanner() placement.Planner {
-	planner := m.getLatest()
-	m.detector.inspect(func(detector *failure.Detector) {
-		planner.Excluded = detector.FindExcluded(planner.Excluded)
-		roundTrips := detector.GetQuorumRoundTrips(m.detector.reports)
-		planner.Standbys = m.standbys.SelectStandbys(m.detector.scheduler.Now(), m.detector.store.Snapshot(), planner, roundTrips)
-	})
+func (m *measurements) getPlanner() (planner placement.Planner) {
+	m.detector.inspect(func(detector *failure.Detector) { planner = m.completePlanner(detector, m.getLatest()) })
+	return planner
+}
+
+// completePlanner also excludes the nodes that detector does, and selects the standbys. It requires the mutex of m.detector.
+func (m *measurements) completePlanner(detector *failure.Detector, planner placement.Planner) placement.Planner {
+	planner.Excluded = detector.FindExcluded(planner.Excluded)
+	planner.Standbys = m.standbys.SelectStandbys(m.detector.store.Snapshot(), planner, detector.GetQuorumRoundTrips(m.detector.reports))
 	return planner
 }

@@ -69,7 +69,7 @@ func (m *monitor) runRound(ctx context.Context) {
 	}
 	now := m.scheduler.Now()
 	diagnosis := m.health.Observe(now, state, statuses)
-	m.measurements.recordStatuses(len(state.Ranges), statuses, diagnosis.Unhealthy)
+	m.measurements.recordStatuses(now, state, statuses, diagnosis.Unhealthy)
 	m.detector.inspect(func(detector *failure.Detector) { detector.SetUnusable(diagnosis.Unusable) })
 	m.joins.observeState(now, state)
 	if m.isLeader() {
@@ -130,8 +130,12 @@ func (m *monitor) findRoles(state *cluster.State) map[cluster.JournalID]pb.Place
 	now, planner := m.scheduler.Now(), m.measurements.getPlanner()
 	quarantined := failure.FindQuarantined(now, state)
 	roles, excludedSince := map[cluster.JournalID]pb.PlacementRole{}, map[cluster.JournalID]time.Time{}
-	for id := range planner.Standbys {
-		roles[id] = pb.PlacementRole_PLACEMENT_ROLE_STANDBY
+	for id, journal := range state.Journals {
+		if planner.Standbys[id] {
+			roles[id] = pb.PlacementRole_PLACEMENT_ROLE_STANDBY
+		} else if planner.RecoveringSites[journal.Location.GetSite()] {
+			roles[id] = pb.PlacementRole_PLACEMENT_ROLE_RECOVERING
+		}
 	}
 	for id, isExcluded := range planner.Excluded {
 		if isExcluded && !quarantined[id] && !state.OwnsRanges(id) {

@@ -22,11 +22,17 @@ const (
 	maxCongestionWait = 500 * time.Millisecond
 	// The sources of a plan are divided into batchCount batches, so the waits do not grow with the cluster.
 	batchCount = 8
+	// The next batch waits for the replays, for up to maxReplayWait, once the sources have had minAwaitedBytes in their journals.
+	// A batch whose replays congest the cluster halves the later ones.
+	minAwaitedBytes = 8 << 20
+	maxReplayWait   = 10 * time.Second
+	// From about minBusyRate points a second, a journal has segments whose rewrite the replicas postpone.
+	minBusyRate = 600_000
 	// groupCheckTimeout bounds the call with which a target proves that it can replay from another journal group.
 	groupCheckTimeout = time.Second
 )
 
-// rebalancer carries out elective handoffs in batches, so that they leave the cluster the capacity for a takeover.
+// rebalancer carries out elective handoffs in batches, so that they leave the cluster the capacity for writes and for a takeover.
 type rebalancer struct {
 	scheduler  task.Scheduler
 	network    peer.Network
@@ -37,27 +43,87 @@ type rebalancer struct {
 }
 
 // start requires that no plan is running, and that plan is not empty.
-func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]cluster.Move) {
+func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) {
 	r.isRunning.Store(true)
 	r.scheduler.Go(func() {
 		defer r.isRunning.Store(false)
-		for sources := range slices.Chunk(slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount) {
-			r.waitWhileCongested(ctx)
-			_ = r.scheduler.ForEach(ctx, len(sources), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
-				r.handOff(ctx, sources[index], plan[sources[index]])
-				return ctx.Err()
-			})
-		}
+		r.runPlan(ctx, plan, statuses)
 	})
 }
 
-func (r *rebalancer) waitWhileCongested(ctx context.Context) {
+// runPlan abandons plan if a replay is slow. The next plan waits for its end.
+func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) {
+	sources, batchSize := slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount
+	var unreplayedBytes int64
+	for len(sources) > 0 {
+		wasCongested := r.waitWhileCongested(ctx)
+		batch := sources[:min(batchSize, len(sources))]
+		sources = sources[len(batch):]
+		_ = r.scheduler.ForEach(ctx, len(batch), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
+			r.flushIfBusy(ctx, batch[index], statuses[batch[index]])
+			r.handOff(ctx, batch[index], plan[batch[index]])
+			return ctx.Err()
+		})
+		for _, source := range batch {
+			unreplayedBytes += statuses[source].GetUnflushedJournalBytes()
+		}
+		if unreplayedBytes < minAwaitedBytes || len(sources) == 0 {
+			continue
+		}
+		isFinished, hasCongested := r.waitForReplays(ctx)
+		if !isFinished {
+			return
+		}
+		if unreplayedBytes = 0; hasCongested && !wasCongested {
+			batchSize = (batchSize + 1) / 2
+		}
+	}
+}
+
+// waitWhileCongested reports whether the congestion has outlasted maxCongestionWait.
+func (r *rebalancer) waitWhileCongested(ctx context.Context) (isCongested bool) {
 	ctx, cancel := r.scheduler.WithTimeout(ctx, maxCongestionWait)
 	defer cancel()
 	// The first sleep lets the nodes report the effect of the previous handoff.
-	for isCongested := true; isCongested && r.scheduler.Sleep(ctx, protocol.MinLag); {
-		r.detector.inspect(func(detector *failure.Detector) { isCongested = detector.IsCongested() })
+	for r.scheduler.Sleep(ctx, protocol.MinLag) {
+		if !r.isCongested() {
+			return false
+		}
 	}
+	return true
+}
+
+// waitForReplays also waits for a takeover. hasCongested means that the cluster was congested for most of that time.
+func (r *rebalancer) waitForReplays(ctx context.Context) (isFinished, hasCongested bool) {
+	ctx, cancel := r.scheduler.WithTimeout(ctx, maxReplayWait)
+	defer cancel()
+	var sampleCount, congestedCount int
+	for r.scheduler.Sleep(ctx, protocol.MinLag) {
+		if sampleCount++; r.isCongested() {
+			congestedCount++
+		}
+		if r.store.Snapshot().IsReady() {
+			return true, 2*congestedCount > sampleCount
+		}
+	}
+	return false, false
+}
+
+func (r *rebalancer) isCongested() (isCongested bool) {
+	r.detector.inspect(func(detector *failure.Detector) { isCongested = detector.IsCongested() })
+	return isCongested
+}
+
+// flushIfBusy shortens the replay from a node whose segments the replicas have not rewritten. They postpone
+// that for a high rate, and would have to rewrite all ranges of the node to serve the few that move.
+func (r *rebalancer) flushIfBusy(ctx context.Context, source cluster.JournalID, status *pb.NodeStatus) {
+	journal := r.store.Snapshot().Journals[source]
+	if journal == nil || status.GetRecentPointsPerSecond() < minBusyRate || status.GetUnflushedJournalBytes() < minAwaitedBytes {
+		return
+	}
+	ctx, cancel := r.scheduler.WithTimeout(ctx, maxReplayWait)
+	defer cancel()
+	_, _ = r.network.Node(journal.Address).Flush(ctx, &pb.FlushRequest{}) // After a failure, the replay is longer.
 }
 
 // handOff omits the moves from or to a node that has failed since the plan was made.

@@ -179,7 +179,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.admission = admission.SelectController(ctx, n.scheduler)
 	n.channels.Scheduler = n.scheduler
-	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
+	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network, Site: config.Location.GetSite()}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
 	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)

@@ -30,6 +30,7 @@ type detector struct {
 	// syncStartedAt is zero unless a sync is running. longestSync is of those that have ended since publishedAt.
 	syncStartedAt time.Time
 	longestSync   time.Duration
+	isRepairing   bool
 }
 
 func newDetector(scheduler task.Scheduler) *detector {
@@ -49,6 +50,12 @@ func (d *detector) addMeasurements(response *pb.AppendResponse) {
 	defer d.mutex.Unlock()
 	response.Time = int64(d.liveness.GetTime(d.scheduler.Now()))
 	response.TypicalBytesPerSecond = d.typicalRate
+}
+
+func (d *detector) setRepairing(isRepairing bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isRepairing = isRepairing
 }
 
 func (d *detector) beginSync() {
@@ -116,7 +123,7 @@ func (d *detector) update(getState func() *cluster.State, replica cluster.Replic
 	isUrgent := slices.ContainsFunc(report.Lags, isLagUrgent) || slices.ContainsFunc(d.report.Lags, isLagUrgent)
 	if isUrgent || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
 		report.Uptime = int64(now.Sub(d.startedAt))
-		report.SyncLag = int64(d.getSyncLag(now))
+		report.SyncLag, report.IsRepairing = int64(d.getSyncLag(now)), d.isRepairing
 		d.report, d.publishedAt, d.longestSync = report, now, 0
 		d.typicalRate = getTypicalRate(report)
 		for _, lag := range report.Lags {

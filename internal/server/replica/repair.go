@@ -71,7 +71,8 @@ func (r *Replica) recordRebuild(state *cluster.State) error {
 // repairFromQuickPeers uses the peers in the order in which they answer, until no record is missing.
 // If records remain missing, it returns the peers that failed or were too slow.
 func (r *Replica) repairFromQuickPeers(ctx context.Context, state *cluster.State) (failedPeers []*cluster.Replica) {
-	if len(r.store.ListRepairs()) == 0 {
+	isRepairing := len(r.store.ListRepairs()) > 0
+	if r.detector.setRepairing(isRepairing); !isRepairing {
 		return nil
 	}
 	peers := r.listPeers(state)

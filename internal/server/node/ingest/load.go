@@ -15,6 +15,7 @@ import (
 
 // The rate of a range is the lowest of its last loadWindowCount windows, so that placement follows sustained
 // load and ignores a backfill. A range that is new or was idle has a provisional rate after a few ticks.
+// The windows end at the last tick, so the rates of all nodes cover the same time to within one tick.
 const (
 	loadTickInterval = time.Second
 	loadWindowTicks  = 10
@@ -29,24 +30,33 @@ type loadMeter struct {
 	pointCount int
 	// ageTicks counts from the start of the epoch, and activeTicks from the first write after an idle window.
 	ageTicks, activeTicks int
-	// windows has the mean rates of the completed windows since that write.
-	windows []float32
-	// provisionalRate is the mean rate of the running window.
-	provisionalRate float32
+	// tickRates has the rates of the measured ticks since that write, the newest first.
+	tickRates []float32
 }
 
 // getRate returns points a second, or -1 if the range is too new.
 func (m *loadMeter) getRate() float32 {
 	switch {
-	case len(m.windows) > 0:
-		return slices.Min(m.windows)
-	case m.activeTicks >= skippedLoadTicks+minProvisionalTicks:
-		return m.provisionalRate
+	case len(m.tickRates) >= minProvisionalTicks:
+		rate := m.getWindowRate(0)
+		for index := 1; index < len(m.tickRates)/loadWindowTicks; index++ {
+			rate = min(rate, m.getWindowRate(index))
+		}
+		return rate
 	case m.activeTicks > 0 || m.ageTicks < skippedLoadTicks+minProvisionalTicks:
 		return -1
 	default:
 		return 0
 	}
+}
+
+// getWindowRate returns the mean rate of a window. The newest has index 0, and may be incomplete.
+func (m *loadMeter) getWindowRate(index int) (rate float32) {
+	window := m.tickRates[index*loadWindowTicks : min((index+1)*loadWindowTicks, len(m.tickRates))]
+	for _, tickRate := range window {
+		rate += tickRate
+	}
+	return rate / float32(len(window))
 }
 
 func (m *loadMeter) advance() {
@@ -55,20 +65,13 @@ func (m *loadMeter) advance() {
 		return
 	}
 	m.activeTicks++
-	measuredTicks := m.activeTicks - skippedLoadTicks
-	if measuredTicks <= 0 {
-		m.pointCount = 0
-		return
+	if m.activeTicks > skippedLoadTicks {
+		retained := m.tickRates[:min(len(m.tickRates), loadWindowCount*loadWindowTicks-1)]
+		m.tickRates = slices.Insert(retained, 0, float32(float64(m.pointCount)/loadTickInterval.Seconds()))
 	}
-	windowTicks := (measuredTicks-1)%loadWindowTicks + 1
-	m.provisionalRate = float32(m.pointCount) / float32(float64(windowTicks)*loadTickInterval.Seconds())
-	switch {
-	case windowTicks < loadWindowTicks:
-	case m.pointCount == 0:
+	m.pointCount = 0
+	if len(m.tickRates) >= loadWindowTicks && m.getWindowRate(0) == 0 {
 		*m = loadMeter{ageTicks: m.ageTicks}
-	default:
-		m.windows = append(m.windows[max(len(m.windows)-loadWindowCount+1, 0):], m.provisionalRate)
-		m.pointCount = 0
 	}
 }
 

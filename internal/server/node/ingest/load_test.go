@@ -34,6 +34,7 @@ func TestRangeRate(t *testing.T) {
 	require.EqualValues(t, 100, advance(8, 100), "the first window")
 	require.EqualValues(t, 100, advance(50, 9000), "a short backfill")
 	require.EqualValues(t, 9000, advance(10, 9000), "a lasting rise")
-	require.EqualValues(t, 0, advance(10, 0), "the end of the writes")
+	require.EqualValues(t, 8100, advance(1, 0), "the first tick without writes")
+	require.EqualValues(t, 0, advance(9, 0), "the end of the writes")
 	require.EqualValues(t, 500, advance(4, 500), "their restart")
 }

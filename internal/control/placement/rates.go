@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// Each node updates its rates once a second, at its own phase. While the load changes, they therefore
+// differ without an imbalance. They count once their sum has stayed within maxRateChange for rateSettleTime.
+const (
+	maxRateChange  = 0.1
+	rateSettleTime = 2 * time.Second
+)
+
+// RateTracker combines the rates that the nodes report. The zero value is ready.
+type RateTracker struct {
+	rates []float32
+	// settledSum is the sum of the rates at changedAt.
+	settledSum float64
+	changedAt  time.Time
+}
+
+// Observe returns a Planner with the rates of statuses. It keeps the previous rate of a range whose owner reports none.
+func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluster.JournalID]*pb.NodeStatus) Planner {
+	planner := Planner{PointsPerSecond: make([]float32, rangeCount)}
+	copy(planner.PointsPerSecond, t.rates)
+	t.rates = planner.PointsPerSecond
+	// The order matters, because two nodes can report a range that is moving.
+	for _, id := range slices.Sorted(maps.Keys(statuses)) {
+		for position, rate := range statuses[id].PointsPerSecond {
+			if rangeIndex := statuses[id].Ranges[position]; rate >= 0 {
+				t.rates[rangeIndex] = rate
+			} else if t.rates[rangeIndex] > 0 {
+				planner.HasStaleRates = true
+			}
+		}
+	}
+	if sum := planner.sumRates(); min(sum, t.settledSum) < (1-maxRateChange)*max(sum, t.settledSum) {
+		t.settledSum, t.changedAt = sum, now
+	}
+	planner.HasStaleRates = planner.HasStaleRates || now.Sub(t.changedAt).Abs() < rateSettleTime
+	return planner
+}
