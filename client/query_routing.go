@@ -34,6 +34,8 @@ type routedCall struct {
 	// send makes the RPC for the items with the given indexes. Calls are
 	// concurrent, and a failed one must have no effect.
 	send func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error
+	// sendToEndpoint replaces send for an idempotent RPC of another service.
+	sendToEndpoint func(context.Context, queryEndpoint) error
 	// maxItemCount is 0 for pb.MaxQueryTargets.
 	maxItemCount int
 }
@@ -143,6 +145,9 @@ func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []i
 	}
 	defer pacer.endCall()
 	startedAt := time.Now()
+	if r.sendToEndpoint != nil { // Its latency and its refusals say nothing about the path.
+		return transport.FromRPCError(r.sendToEndpoint(ctx, path.endpoint))
+	}
 	err := transport.FromRPCError(r.send(ctx, r.client.getQueryService(path.endpoint), indexes))
 	if err == nil {
 		paths.recordLatency(time.Since(startedAt))

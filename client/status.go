@@ -78,6 +78,6 @@ func (c *Client) getStatusFrom(ctx context.Context, address string) (*series.Clu
 	if err := json.Unmarshal(response.Json, status); err != nil {
 		return nil, series.Errorf(series.CodeUnavailable, "decode the status of %s: %w", address, err)
 	}
-	status.Healthy = len(status.ListProblems()) == 0 // During a rolling upgrade, some nodes omit the field.
+	status.Healthy = len(status.ListServerProblems()) == 0 // During a rolling upgrade, some nodes omit the field.
 	return status, nil
 }

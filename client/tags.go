@@ -33,12 +33,30 @@ func (c *Client) UpdateEachStreamTags(ctx context.Context, ids []series.StreamID
 	if len(changes) == 0 {
 		return nil, series.Errorf(series.CodeInvalid, "no tag is set or removed")
 	}
-	outcomes := make([]series.TagOutcome, len(ids))
-	pending := make([]*series.TagOutcome, len(ids))
+	updates := make([]series.Stream, len(ids))
 	for index, id := range ids {
-		outcomes[index].Stream.ID, pending[index] = id, &outcomes[index]
+		updates[index] = series.Stream{ID: id, Tags: changes}
 	}
-	if err := c.checkTagUpdates(ctx, pending, changes); err != nil {
+	return c.ApplyTagUpdates(ctx, updates)
+}
+
+// tagUpdate has the changes of one stream, and its element of the result.
+type tagUpdate struct {
+	*series.TagOutcome
+	changes map[string]string
+}
+
+// ApplyTagUpdates is UpdateEachStreamTags with other changes for each stream. An element of updates has its ID, and the changes as Tags.
+func (c *Client) ApplyTagUpdates(ctx context.Context, updates []series.Stream) ([]series.TagOutcome, error) {
+	outcomes := make([]series.TagOutcome, len(updates))
+	pending := make([]tagUpdate, len(updates))
+	for index, update := range updates {
+		if len(update.Tags) == 0 {
+			return nil, series.Errorf(series.CodeInvalid, "no tag of stream %s is set or removed", update.ID)
+		}
+		outcomes[index].Stream.ID, pending[index] = update.ID, tagUpdate{&outcomes[index], update.Tags}
+	}
+	if err := c.checkTagUpdates(ctx, pending); err != nil {
 		return nil, err
 	}
 	if index := slices.IndexFunc(pending, hasFailed); index >= 0 {
@@ -47,13 +65,13 @@ func (c *Client) UpdateEachStreamTags(ctx context.Context, ids []series.StreamID
 	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
 	defer writer.Close()
 	for round := 1; len(pending) > 0; round++ {
-		writer.sendTagUpdates(ctx, pending, changes)
+		writer.sendTagUpdates(ctx, pending)
 		// The refusal is also that of the updates which the owner has discarded with it, so the streams say whom it concerns.
-		pending = slices.DeleteFunc(pending, func(outcome *series.TagOutcome) bool {
+		pending = slices.DeleteFunc(pending, func(outcome tagUpdate) bool {
 			failure := outcome.Failure
 			return failure == nil || failure.MayBeStored || failure.Code != series.CodeNotFound && failure.Code != series.CodeInvalid
 		})
-		err := c.checkTagUpdates(ctx, pending, changes)
+		err := c.checkTagUpdates(ctx, pending)
 		if err == nil {
 			pending = slices.DeleteFunc(pending, hasFailed)
 		}
@@ -67,10 +85,10 @@ func (c *Client) UpdateEachStreamTags(ctx context.Context, ids []series.StreamID
 	return outcomes, nil
 }
 
-func hasFailed(outcome *series.TagOutcome) bool { return outcome.Failure != nil }
+func hasFailed(outcome tagUpdate) bool { return outcome.Failure != nil }
 
 // checkTagUpdates gives each of outcomes the name of its stream, and the failure that its update would have now.
-func (c *Client) checkTagUpdates(ctx context.Context, outcomes []*series.TagOutcome, changes map[string]string) error {
+func (c *Client) checkTagUpdates(ctx context.Context, outcomes []tagUpdate) error {
 	ids := make([]series.StreamID, len(outcomes))
 	for index, outcome := range outcomes {
 		ids[index] = outcome.Stream.ID
@@ -80,7 +98,7 @@ func (c *Client) checkTagUpdates(ctx context.Context, outcomes []*series.TagOutc
 		if outcome := outcomes[index]; stream == nil {
 			outcome.Failure = series.Errorf(series.CodeNotFound, "stream %s does not exist", cmp.Or(outcome.Stream.Name, ids[index].String()))
 		} else {
-			_, failure := planTagUpdate(*stream, changes)
+			_, failure := planTagUpdate(*stream, outcome.changes)
 			outcome.Stream.Name, outcome.Failure = stream.Name, series.AsError(failure)
 		}
 	}
@@ -88,11 +106,11 @@ func (c *Client) checkTagUpdates(ctx context.Context, outcomes []*series.TagOutc
 }
 
 // sendTagUpdates sets the Failure of each of outcomes.
-func (w *Writer) sendTagUpdates(ctx context.Context, outcomes []*series.TagOutcome, changes map[string]string) {
+func (w *Writer) sendTagUpdates(ctx context.Context, outcomes []tagUpdate) {
 	acks := make([]*Ack, len(outcomes))
 	for index, outcome := range outcomes {
 		ack := w.newRequestAck(ctx)
-		ack.write.AddTagUpdate(w.layouts.getLayout(shortenName(series.Stream{ID: outcome.Stream.ID, Name: outcome.Stream.Name, Tags: changes})))
+		ack.write.AddTagUpdate(w.layouts.getLayout(shortenName(series.Stream{ID: outcome.Stream.ID, Name: outcome.Stream.Name, Tags: outcome.changes})))
 		var err error
 		acks[index], err = w.submitWrite(ctx, ack)
 		outcome.Failure = series.AsError(err)

@@ -25,6 +25,7 @@ const (
 	AuditCreateToken       AuditAction = "create_token"
 	AuditRevokeToken       AuditAction = "revoke_token"
 	AuditExport            AuditAction = "export"
+	AuditForgetCollector   AuditAction = "forget_collector"
 	AuditRefuseCredentials AuditAction = "refuse_credentials"
 )
 

@@ -1,10 +1,13 @@
 package series
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // ClusterStatus is the state of a cluster, as one node observes it.
 type ClusterStatus struct {
-	// Healthy is true if there is no problem and no node is down.
+	// Healthy is true if ListServerProblems is empty.
 	Healthy bool `json:"healthy"`
 	// Ready is true if every range is serving.
 	Ready bool `json:"ready"`
@@ -41,6 +44,8 @@ type ClusterStatus struct {
 	Tolerances []Tolerance `json:"tolerances"`
 	// Pins lists the largest groups of closed journal segments that await a release.
 	Pins []SegmentPin `json:"pins"`
+	// Devices is nil if no collector is known, or their states are not.
+	Devices *DeviceCounts `json:"devices,omitempty"`
 	// Problems omits those of DownNodes. ListProblems returns both.
 	Problems []Problem `json:"problems"`
 	// Advisories are weaknesses of the cluster's layout. They do not affect Healthy.
@@ -56,6 +61,14 @@ func (s *ClusterStatus) ListProblems() []Problem {
 		problems = append(problems, node.Problem)
 	}
 	return problems
+}
+
+// ListServerProblems is ListProblems without those of devices and collectors. A large fleet always has some,
+// so a program that waits for a healthy cluster between two restarts must not wait for them.
+func (s *ClusterStatus) ListServerProblems() []Problem {
+	return slices.DeleteFunc(s.ListProblems(), func(problem Problem) bool {
+		return strings.HasPrefix(problem.Code, "devices_") || problem.Code == "collectors_down"
+	})
 }
 
 // RangeCounts classifies the hash ranges.

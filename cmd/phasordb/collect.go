@@ -8,7 +8,11 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,7 +29,9 @@ import (
 
 type collectCommand struct {
 	connectionFlags
-	File           string        `arg:"" help:"A TOML file with one [[device]] table for each PMU or concentrator."`
+	File           string        `arg:"" help:"A TOML file with one [[device]] table for each PMU or concentrator. SIGHUP reloads it."`
+	Check          bool          `help:"Only validate the device file."`
+	Name           string        `help:"The name of this collector in 'phasordb devices'. The default is HOST:SPOOL_DIR."`
 	SpoolDir       string        `placeholder:"DIR" help:"The directory for frames that the cluster has not acknowledged. The default is FILE.spool."`
 	SpoolSize      byteSize      `default:"10GiB" help:"The limit of the spool."`
 	MemorySize     byteSize      `default:"256MiB" help:"The limit of the frames in memory. Frames are dropped when the spool is also full."`
@@ -41,14 +47,19 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	if c.BatchInterval < time.Millisecond || c.SilenceTimeout < time.Millisecond {
 		return fmt.Errorf("--batch-interval is %v and --silence-timeout is %v, expected at least 1ms", c.BatchInterval, c.SilenceTimeout)
 	}
-	if err := c.validateURL(ctx); err != nil {
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	loadDevices := func() ([]c37118source.Device, error) { return c37118source.LoadDevices(c.File) }
+	devices, err := loadDevices()
+	if err != nil || c.Check {
 		return err
 	}
-	devices, err := c37118source.LoadDevices(c.File)
-	if err != nil {
+	spoolDirectory := cmp.Or(c.SpoolDir, c.File+".spool")
+	name := cmp.Or(c.Name, deriveCollectorName(spoolDirectory))
+	if err := cmp.Or(series.ValidateCollectorName(name), c.validateURL(ctx)); err != nil {
 		return err
 	}
-	spool, err := vfs.OpenDirectory(cmp.Or(c.SpoolDir, c.File+".spool"))
+	spool, err := vfs.OpenDirectory(spoolDirectory)
 	if err != nil {
 		return fmt.Errorf("open the spool (--spool-dir): %w", err)
 	}
@@ -58,7 +69,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	cluster.DeviceCount = len(devices)
 	defer cluster.Close()
 	instance, err := collector.New(collector.Options{
-		Devices: devices, Store: cluster, Logger: logger,
+		Name: name, Devices: devices, Store: cluster, Logger: logger,
 		Spool: spool, SyncDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
 		BatchInterval: c.BatchInterval, SilenceTimeout: c.SilenceTimeout, ConfirmationTimeout: 2 * time.Second, DrainTimeout: 5 * time.Second,
 		Dial: new(net.Dialer).DialContext,
@@ -80,7 +91,22 @@ func (c *collectCommand) Run(ctx context.Context) error {
 			}
 		}()
 	}
+	go func() {
+		for range reloads {
+			instance.Reload(loadDevices)
+		}
+	}()
 	return instance.Run(ctx)
+}
+
+// deriveCollectorName returns a name that survives a restart. It is unique, because a spool directory has one collector.
+func deriveCollectorName(spoolDirectory string) string {
+	host, _ := os.Hostname() // The directory alone also serves as a name.
+	if absolute, err := filepath.Abs(spoolDirectory); err == nil {
+		spoolDirectory = absolute
+	}
+	spoolDirectory = spoolDirectory[max(0, len(host)+1+len(spoolDirectory)-series.MaxDeviceNameBytes):]
+	return strings.ToValidUTF8(host+":"+spoolDirectory, "")
 }
 
 // newCluster returns a store that logs at most once a minute that a server belongs to another cluster.

@@ -34,6 +34,7 @@ type commands struct {
 	Deletions deletionsCommand `cmd:"" group:"Client commands" help:"List and undo deletions."`
 	Collect   collectCommand   `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 	Publish   publishCommand   `cmd:"" group:"Client commands" help:"Send live or recorded streams as IEEE C37.118 data."`
+	Devices   devicesCommand   `cmd:"" group:"Client commands" help:"Print the health of the devices and their collectors."`
 
 	Verify     verifyCommand     `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
 	Retention  retentionCommand  `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`

@@ -24,7 +24,7 @@ const directStatusTimeout = 3 * time.Second
 type statusCommand struct {
 	connectionFlags
 	JSON   bool     `help:"Print the document of GET /v1/status."`
-	Check  bool     `help:"Exit with the code 1 if the cluster has any problem, or a node is down."`
+	Check  bool     `help:"Exit with the code 1 if a node is down, or there is any problem other than those of devices and collectors."`
 	Ignore []string `placeholder:"CODE" help:"The problem codes that --check accepts, such as gc_suspended."`
 }
 
@@ -49,7 +49,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil || !c.Check {
 		return err
 	}
-	for _, problem := range status.ListProblems() {
+	for _, problem := range status.ListServerProblems() {
 		if !slices.Contains(c.Ignore, problem.Code) {
 			return fmt.Errorf("the cluster has problems, starting with %s", problem.Code)
 		}

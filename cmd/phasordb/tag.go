@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -14,9 +15,13 @@ type tagCommand struct {
 	streamFlags
 	Set    []string `sep:"none" placeholder:"KEY=VALUE" help:"Add or replace a tag. Repeatable."`
 	Remove []string `sep:"none" placeholder:"KEY" help:"Remove a tag. Repeatable."`
+	tagFileFlags
 }
 
 func (c *tagCommand) Run(ctx context.Context) error {
+	if c.tagFileFlags != (tagFileFlags{}) {
+		return c.runWithFile(ctx)
+	}
 	changes, err := export.ParseTags(c.Set)
 	if err != nil {
 		return err
@@ -28,7 +33,7 @@ func (c *tagCommand) Run(ctx context.Context) error {
 		changes[key] = ""
 	}
 	if len(changes) == 0 {
-		return fmt.Errorf("pass --set KEY=VALUE or --remove KEY; --tag only selects streams")
+		return fmt.Errorf("pass --set KEY=VALUE, --remove KEY or --file CSV; --tag only selects streams")
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		request := export.Request{Client: connection, Parameters: c.buildParameters()}
@@ -41,6 +46,20 @@ func (c *tagCommand) Run(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+func (c *tagCommand) runWithFile(ctx context.Context) error {
+	if c.File == "" {
+		return errors.New("--dry-run, --skip-unknown, --encoding and --decimal-mark need --file")
+	}
+	if len(c.Set)+len(c.Remove)+len(c.buildParameters()) > 0 {
+		return errors.New("--file has the streams and their tags, so it excludes --set, --remove and a selection")
+	}
+	rows, err := c.readRows()
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	return c.withClient(ctx, func(connection *client.Client) error { return c.applyRows(ctx, connection, rows) })
 }
 
 // reportTagOutcomes prints the outcome of each stream, and fails, unless all have been updated.

@@ -190,6 +190,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.device }} repeats earlier times, so its streams can have several versions of them"
+      - alert: PhasorDBCollectorDown
+        expr: max(phasordb_collectors{state="down"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} collectors do not report to the cluster"
+      - alert: PhasorDBDevicesFailing
+        expr: max by (state) (phasordb_devices{state!="ok"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} devices are {{ $labels.state }} at all of their collectors"
       - alert: PhasorDBDeviceSilent
         expr: rate(phasordb_collect_received_frames_total[2m]) == 0
         for: 1m

@@ -2,8 +2,10 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,12 +24,14 @@ const (
 
 // Store is the database of a Collector. It needs only the scope write.
 type Store interface {
-	// Connect is called until it succeeds, and before any other method.
+	// Connect is called until it succeeds, and before ClaimStreams and OpenStreams.
 	Connect(ctx context.Context) error
 	// ClaimStreams is a naming.ClaimFunc.
 	ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error)
 	// OpenStreams returns the function that writes to streams.
 	OpenStreams(streams []series.Stream) (WriteRunFunc, error)
+	// ReportDevices has the contract of (*client.Client).ReportDevices.
+	ReportDevices(ctx context.Context, report series.CollectorReport) error
 }
 
 // WriteRunFunc has the contract of (*client.StreamSet).WriteRun.
@@ -38,9 +42,11 @@ type Cluster struct {
 	Dial        func(context.Context) (*client.Client, error)
 	DeviceCount int
 
-	client *client.Client
-	writer *client.Writer
-	claims *semaphore.Weighted
+	// isConnected publishes the remaining fields.
+	isConnected atomic.Bool
+	client      *client.Client
+	writer      *client.Writer
+	claims      *semaphore.Weighted
 }
 
 // Connect implements Store.
@@ -48,6 +54,7 @@ func (c *Cluster) Connect(ctx context.Context) (err error) {
 	if c.client, err = c.Dial(ctx); err == nil {
 		bufferBytes := min(max(int64(c.DeviceCount)*writerBytesPerDevice, minWriterBytes), maxWriterBytes)
 		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: bufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
+		c.isConnected.Store(true)
 	}
 	return err
 }
@@ -85,6 +92,14 @@ func (c *Cluster) OpenStreams(streams []series.Stream) (WriteRunFunc, error) {
 	return func(ctx context.Context, run series.RunID, times []int64, values []float64) (sender.Ack, error) {
 		return set.WriteRun(ctx, run, times, values)
 	}, nil
+}
+
+// ReportDevices implements Store.
+func (c *Cluster) ReportDevices(ctx context.Context, report series.CollectorReport) error {
+	if !c.isConnected.Load() {
+		return errors.New("not connected to the cluster")
+	}
+	return c.client.ReportDevices(ctx, report)
 }
 
 // Close releases the connections.

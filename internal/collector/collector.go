@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/collector/naming"
@@ -24,6 +25,7 @@ import (
 	"github.com/phasordb/phasordb/internal/collector/spool"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/series"
 )
 
 // socketLagBatchCount is the number of batches for which frames can stay in the sockets after a pause of this process.
@@ -32,6 +34,8 @@ const socketLagBatchCount = 4
 
 // Options configures a Collector. Every field is required.
 type Options struct {
+	// Name identifies the collector in the cluster's list of devices.
+	Name    string
 	Devices []c37118source.Device
 	Store   Store
 	Logger  *slog.Logger
@@ -53,18 +57,28 @@ type Options struct {
 type Collector struct {
 	options  Options
 	devices  *c37118source.Group
-	counters map[string]*source.Counters
 	spool    *spool.Spool
 	resolver *naming.Resolver
 	sender   *sender.Sender
 	log      *source.ThrottledLog
 	// Batches are made at multiples of BatchInterval after createdAt.
 	createdAt time.Time
+	// health has the last sample of each device.
+	health atomic.Pointer[[]series.DeviceHealth]
+	// outputMutex keeps the outputs of one device in order.
+	outputMutex sync.Mutex
+
+	// updateMutex guards the updates of devices, and the remaining fields.
+	updateMutex sync.Mutex
+	isStopping  bool
+	// restoredNames has the devices whose held files this process has taken over.
+	restoredNames   map[string]bool
+	hasReloadFailed atomic.Bool
 }
 
-// New recovers the spool and opens the UDP sockets, which Run closes.
+// New recovers the spool and starts to receive. Run must follow.
 func New(options Options) (_ *Collector, err error) {
-	c := &Collector{options: options, counters: map[string]*source.Counters{}, log: source.NewThrottledLog(options.Logger), createdAt: time.Now()}
+	c := &Collector{options: options, restoredNames: map[string]bool{}, log: source.NewThrottledLog(options.Logger), createdAt: time.Now()}
 	c.spool, err = spool.Open(spool.Options{
 		Directory: options.Spool, Logger: options.Logger, SyncDelay: options.SyncDelay,
 		MaxFileBytes: options.MaxSpoolBytes, MaxMemoryBytes: options.MaxMemoryBytes,
@@ -80,20 +94,13 @@ func New(options Options) (_ *Collector, err error) {
 			"unless another collector received them; 'phasordb query completeness' lists the gaps", "last_batch", lostSince)
 	}
 	c.sender = sender.New(c.spool, &destination{Store: options.Store, resolver: c.resolver}, options.Logger, min(options.BatchInterval, options.SyncDelay/4))
-	c.devices, err = c37118source.OpenGroup(options.Devices, c37118source.Options{
+	c.devices = c37118source.NewGroup(c37118source.Options{
 		Logger: options.Logger, SilenceTimeout: options.SilenceTimeout, ConfirmationTimeout: options.ConfirmationTimeout, Dial: options.Dial,
-		GetReadDelay: func() time.Duration { return c.computeDelayUntilBatch(options.BatchInterval / 5) },
+		GetReadDelay:    func() time.Duration { return c.computeDelayUntilBatch(options.BatchInterval / 5) },
+		PrepareReceiver: c.restoreHeldFrames, FinishReceivers: c.finishReceivers,
 	})
-	if err != nil {
+	if _, err := c.devices.Update(options.Devices); err != nil {
 		return nil, err
-	}
-	for _, r := range c.devices.Receivers {
-		c.counters[r.GetDeviceName()] = r.GetCounters()
-		if content, err := c.spool.ReadHeldFile(r.GetDeviceName()); err != nil {
-			options.Logger.Error("cannot recover the frames that waited for a configuration", "device", r.GetDeviceName(), "error", err)
-		} else {
-			r.RestoreHeldFrames(content, time.Now())
-		}
 	}
 	return c, nil
 }
@@ -102,10 +109,10 @@ func New(options Options) (_ *Collector, err error) {
 // acknowledged within DrainTimeout, and returns an error if it cannot.
 func (c *Collector) Run(ctx context.Context) error {
 	logger := c.options.Logger
-	logger.Info("collecting", "devices", len(c.counters), "spool_bytes", c.spool.GetUsage().SyncedBytes)
+	logger.Info("collecting", "devices", len(c.devices.ListReceivers()), "spool_bytes", c.spool.GetUsage().SyncedBytes)
 	deliveryCtx, stopDelivery := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDelivery()
-	var reception, delivery sync.WaitGroup
+	var delivery sync.WaitGroup
 	hasOutput := task.NewSignal()
 	delivery.Go(func() { c.sender.Run(deliveryCtx) })
 	delivery.Go(func() { c.writeFiles(deliveryCtx, hasOutput) })
@@ -113,14 +120,14 @@ func (c *Collector) Run(ctx context.Context) error {
 	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, c.saveNames) })
 	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.logCounters(source.ReportInterval) }) })
 	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, c.limitHeldFrames) })
-	reception.Go(func() { c.devices.Run(ctx) })
+	delivery.Go(func() { task.System.Repeat(ctx, series.DeviceReportInterval, func() { c.reportHealth(ctx) }) })
 	for task.System.Sleep(ctx, c.computeDelayUntilBatch(0)) {
-		c.spoolOutput(false)
+		c.spoolOutput(c.devices.ListReceivers(), false)
 		hasOutput.Notify()
 	}
 
-	reception.Wait()
-	c.spoolOutput(true)
+	c.stopReception()
+	c.spoolOutput(c.devices.ListReceivers(), true)
 	c.spool.CloseSegment()
 	hasOutput.Notify()
 	for deadline := time.Now().Add(c.options.DrainTimeout); !c.isDrained() && time.Now().Before(deadline); {
@@ -149,20 +156,25 @@ func (c *Collector) isDrained() bool {
 	return usage.MemoryBytes+usage.SyncedBytes == 0
 }
 
-// spoolOutput moves the frames of all receivers to the spool.
-func (c *Collector) spoolOutput(isFinal bool) {
+// spoolOutput moves the frames of receivers to the spool.
+func (c *Collector) spoolOutput(receivers []*c37118source.Receiver, isFinal bool) {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
 	now := time.Now()
-	batches := make([]source.Batch, 0, len(c.counters))
+	batches := make([]source.Batch, 0, len(receivers))
 	others := map[*c37118source.Receiver]source.Output{}
-	for _, r := range c.devices.Receivers {
+	for _, r := range receivers {
 		output := r.TakeOutput(now, isFinal)
 		if batches = append(batches, output.Batches...); len(output.Undecoded) > 0 || len(output.HeldLog) > 0 || output.ReplacesHeldLog {
 			others[r] = output
 		}
 	}
-	for _, dropped := range c.spool.Append(batches, now) {
-		device, _, _, _ := dropped.Schema.Decode() // A receiver has encoded it.
-		c.counters[device.Name].RecordProblem(source.DroppedFrames, dropped.FrameCount, "received at "+now.UTC().Format(time.RFC3339Nano))
+	if refused := c.spool.Append(batches, now); len(refused) > 0 {
+		counters := mapCounters(receivers)
+		for _, dropped := range refused {
+			device, _, _, _ := dropped.Schema.Decode() // A receiver has encoded it.
+			counters[device.Name].RecordProblem(source.DroppedFrames, dropped.FrameCount, "received at "+now.UTC().Format(time.RFC3339Nano))
+		}
 	}
 	for r, output := range others {
 		for _, undecoded := range output.Undecoded {
@@ -176,10 +188,18 @@ func (c *Collector) spoolOutput(isFinal bool) {
 	}
 }
 
+func mapCounters(receivers []*c37118source.Receiver) map[string]*source.Counters {
+	counters := make(map[string]*source.Counters, len(receivers))
+	for _, r := range receivers {
+		counters[r.GetDeviceName()] = r.GetCounters()
+	}
+	return counters
+}
+
 // measureHeldFrames is GetHeldUsage for all receivers.
 func (c *Collector) measureHeldFrames() (totalBytes int64, heldSince time.Time) {
 	heldSince = time.Now()
-	for _, r := range c.devices.Receivers {
+	for _, r := range c.devices.ListReceivers() {
 		heldBytes, firstArrival := r.GetHeldUsage(heldSince)
 		if totalBytes += int64(heldBytes); firstArrival.Before(heldSince) {
 			heldSince = firstArrival
@@ -192,7 +212,7 @@ func (c *Collector) measureHeldFrames() (totalBytes int64, heldSince time.Time) 
 func (c *Collector) limitHeldFrames() {
 	heldBytes, _ := c.measureHeldFrames()
 	freeBytes := c.options.MaxMemoryBytes - c.spool.GetUsage().MemoryBytes - heldBytes
-	for _, r := range c.devices.Receivers {
+	for _, r := range c.devices.ListReceivers() {
 		if freeBytes < 0 {
 			r.ExpireHeldFrames(time.Now())
 		}
@@ -232,7 +252,7 @@ func (c *Collector) saveNames() {
 }
 
 func (c *Collector) logCounters(minInterval time.Duration) {
-	for _, r := range c.devices.Receivers {
+	for _, r := range c.devices.ListReceivers() {
 		r.LogProblems(time.Now(), minInterval)
 	}
 }

@@ -68,6 +68,8 @@ func newFakeDestination() *fakeDestination {
 
 func (d *fakeDestination) Connect(context.Context) error { return nil }
 
+func (d *fakeDestination) ReportDevices(context.Context, series.CollectorReport) error { return nil }
+
 func (d *fakeDestination) ClaimStreams(_ context.Context, streams []series.Stream) (stored []*series.Stream, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -220,7 +222,7 @@ func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devic
 }
 
 func (h *harness) getCount(kind source.Counter) int {
-	return int(h.devices.Receivers[0].GetCounters().Get(kind))
+	return int(h.devices.ListReceivers()[0].GetCounters().Get(kind))
 }
 
 // tcpDevice is the device's end of TCP connections, which a test drives step by step.

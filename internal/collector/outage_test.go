@@ -262,12 +262,12 @@ func TestBlockedDeviceWithAFullSpoolStopsNoOther(t *testing.T) {
 				if outageFrameCount > 0 {
 					require.Less(t, h.spool.GetUsage().SyncedBytes, int64(100<<10), "the acknowledged frames have left the spool")
 				}
-				droppedCount := h.counters["site"].Get(source.DroppedFrames)
+				droppedCount := mapCounters(h.devices.ListReceivers())["site"].Get(source.DroppedFrames)
 				p.sendFrames(outageFrameCount+500, 20_000, 0)
-				require.Equal(t, droppedCount, h.counters["site"].Get(source.DroppedFrames))
+				require.Equal(t, droppedCount, mapCounters(h.devices.ListReceivers())["site"].Get(source.DroppedFrames))
 				destination.requireFrames(t, testStream, outageFrameCount+500, 20_000, 1)
 
-				droppedCount = h.counters["new"].Get(source.DroppedFrames)
+				droppedCount = mapCounters(h.devices.ListReceivers())["new"].Get(source.DroppedFrames)
 				require.Positive(t, droppedCount)
 				destination.setFaults("", "")
 				time.Sleep(5 * time.Second)
@@ -317,9 +317,9 @@ func TestCopyOfAssumedFramesStaysWithinTheMemoryLimit(t *testing.T) {
 		p.answersOnce = true
 		h := p.start(memfs.New(), newFakeDestination(), func(options *Options) { options.MaxMemoryBytes = 32 << 10 })
 		p.sendFrames(0, 300, 0)
-		require.Positive(t, h.devices.Receivers[0].GetCopyBytes())
+		require.Positive(t, h.devices.ListReceivers()[0].GetCopyBytes())
 		p.sendFrames(300, 2000, 0)
-		require.Zero(t, h.devices.Receivers[0].GetCopyBytes())
+		require.Zero(t, h.devices.ListReceivers()[0].GetCopyBytes())
 		h.destination.requireFrames(t, testStream, 0, 2000, 1)
 	})
 }

@@ -506,6 +506,7 @@ type NodeStatus struct {
 	IsExpiryLate         bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                         // A retention is set, and the expiry clock is over a day behind the wall clocks.
 	UnmigratedRangeCount uint32               `protobuf:"varint,57,opt,name=unmigrated_range_count,json=unmigratedRangeCount,proto3" json:"unmigrated_range_count,omitempty"` // Its ranges whose catalog or metadata list still has one copy.
 	CheckpointError      string               `protobuf:"bytes,58,opt,name=checkpoint_error,json=checkpointError,proto3" json:"checkpoint_error,omitempty"`                   // It is empty unless the node's checkpoints keep failing.
+	Devices              *DeviceSummary       `protobuf:"bytes,75,opt,name=devices,proto3" json:"devices,omitempty"`                                                          // Only the owner of range 0 has it.
 	Role                 PlacementRole        `protobuf:"varint,80,opt,name=role,proto3,enum=phasordb.v1.PlacementRole" json:"role,omitempty"`
 	// The range that has write buffers for the most streams, and their count.
 	WidestRange            uint32 `protobuf:"varint,81,opt,name=widest_range,json=widestRange,proto3" json:"widest_range,omitempty"`
@@ -802,6 +803,13 @@ func (x *NodeStatus) GetCheckpointError() string {
 		return x.CheckpointError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetDevices() *DeviceSummary {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetRole() PlacementRole {
@@ -1204,7 +1212,7 @@ var File_phasordb_v1_node_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"k\n" +
+	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/device.proto\"k\n" +
 	"\x12WatchRoutesRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\"\xdb\x01\n" +
@@ -1233,7 +1241,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +
-	"\x05_role\"\x8e\x0f\n" +
+	"\x05_role\"\xc4\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1275,7 +1283,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalled\x12$\n" +
 	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLate\x124\n" +
 	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCount\x12)\n" +
-	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointError\x12.\n" +
+	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointError\x124\n" +
+	"\adevices\x18K \x01(\v2\x1a.phasordb.v1.DeviceSummaryR\adevices\x12.\n" +
 	"\x04role\x18P \x01(\x0e2\x1a.phasordb.v1.PlacementRoleR\x04role\x12!\n" +
 	"\fwidest_range\x18Q \x01(\rR\vwidestRange\x129\n" +
 	"\x19widest_range_stream_count\x18R \x01(\rR\x16widestRangeStreamCount\x12.\n" +
@@ -1346,6 +1355,7 @@ var file_phasordb_v1_node_proto_goTypes = []any{
 	(*ChangeGroupResponse)(nil),     // 14: phasordb.v1.ChangeGroupResponse
 	(*HandOffRequest_Move)(nil),     // 15: phasordb.v1.HandOffRequest.Move
 	(*ProgramVersion)(nil),          // 16: phasordb.v1.ProgramVersion
+	(*DeviceSummary)(nil),           // 17: phasordb.v1.DeviceSummary
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
 	3,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
@@ -1353,25 +1363,26 @@ var file_phasordb_v1_node_proto_depIdxs = []int32{
 	0,  // 2: phasordb.v1.GetNodeStatusRequest.role:type_name -> phasordb.v1.PlacementRole
 	16, // 3: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
 	8,  // 4: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
-	0,  // 5: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
-	15, // 6: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	1,  // 7: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	6,  // 8: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	9,  // 9: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	11, // 10: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	13, // 11: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	4,  // 12: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
-	2,  // 13: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	7,  // 14: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	10, // 15: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	12, // 16: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	14, // 17: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	5,  // 18: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 5: phasordb.v1.NodeStatus.devices:type_name -> phasordb.v1.DeviceSummary
+	0,  // 6: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
+	15, // 7: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	1,  // 8: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	6,  // 9: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	9,  // 10: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	11, // 11: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	13, // 12: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	4,  // 13: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
+	2,  // 14: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	7,  // 15: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	10, // 16: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	12, // 17: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	14, // 18: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	5,  // 19: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -1380,6 +1391,7 @@ func file_phasordb_v1_node_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_device_proto_init()
 	file_phasordb_v1_node_proto_msgTypes[5].OneofWrappers = []any{}
 	file_phasordb_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -154,6 +155,18 @@ func (c *securedCluster) listChecks(restricted *session) map[string]func(*testin
 		pbconnect.SubscriptionServiceSubscribeProcedure:  func(t *testing.T) { c.checkSubscriptions(t, restricted) },
 		"DELETE /v1/scans/{name}":                        func(t *testing.T) { checkScan(t, restricted) },
 		pbconnect.SnapshotServiceCreateSnapshotProcedure: func(t *testing.T) { checkSnapshotCreation(t, restricted) },
+		"GET /v1/devices": func(t *testing.T) {
+			c.checkDeviceList(t, restricted, newHTTPProbe("GET /v1/devices"))
+		},
+		pbconnect.DeviceServiceListDevicesProcedure: func(t *testing.T) {
+			c.checkDeviceList(t, restricted, func(ctx context.Context, s *session) string {
+				return formatResults(s.ListDevices(ctx, series.DeviceFilter{}))
+			})
+		},
+		pbconnect.DeviceServiceReportDevicesProcedure: func(t *testing.T) {
+			requireCode(t, series.CodeForbidden, reportDevices(t.Context(), restricted, "refused", "grid/sub7", "grid/sub70"))
+			restricted.requireStatus(t, 403, "DELETE /v1/collectors?name=refused", "")
+		},
 		// These have no message about streams. Every session calls the first, and every creation of a snapshot the second.
 		pbconnect.RoutingServiceWatchRoutesProcedure: nil,
 		pbconnect.TicketServiceIssueTicketProcedure:  nil,
@@ -414,6 +427,23 @@ func (c *securedCluster) checkHTTPSubscription(t *testing.T, s *session) {
 			require.Contains(t, lines.Text(), `"grid/sub7/http`)
 		}
 	}
+}
+
+func reportDevices(ctx context.Context, s *session, collector string, names ...string) error {
+	report := series.CollectorReport{Name: collector}
+	for _, name := range names {
+		report.Devices = append(report.Devices, series.DeviceHealth{Name: name, State: series.DeviceOK})
+	}
+	return s.ReportDevices(ctx, report)
+}
+
+func (c *securedCluster) checkDeviceList(t *testing.T, s *session, list probe) {
+	ctx := t.Context()
+	require.NoError(t, reportDevices(ctx, c.admin, "south-host", "grid/sub70", "south::pmu"))
+	require.NoError(t, reportDevices(ctx, s, "own-host", "grid/sub7", "north::pmu"))
+	require.Eventually(t, func() bool { return strings.Contains(list(ctx, s), "north::pmu") }, waitTimeout, 50*time.Millisecond)
+	require.NotRegexp(t, "sub70|south", list(ctx, s))
+	require.Contains(t, list(ctx, c.admin), "south::pmu")
 }
 
 func checkScan(t *testing.T, s *session) {

@@ -40,6 +40,7 @@ func (o *observation) diagnose(status series.ClusterStatus) []series.Problem {
 	o.diagnoseObjectStores(&problems)
 	diagnoseQuarantines(&problems, status.Quarantines)
 	diagnoseRanges(&problems, status)
+	o.diagnoseDevices(&problems)
 	slices.SortStableFunc(problems, func(a, b series.Problem) int { return cmp.Compare(a.Severity, b.Severity) })
 	return problems
 }

@@ -29,13 +29,14 @@ func (o *observation) summarize() series.ClusterStatus {
 	status.ObjectStores = o.listObjectStores()
 	status.Quarantines = o.listQuarantines(status.Nodes)
 	status.Voters = o.listVoters()
+	status.Devices = o.countDevices()
 	status.Problems = o.diagnose(status)
 	status.Tolerances = o.assessTolerances(status)
 	status.Advisories = o.diagnoseLayout(status)
 	if o.registry != nil {
 		status.Events = o.registry.EventHistory.Events
 	}
-	status.Healthy = len(status.ListProblems()) == 0
+	status.Healthy = len(status.ListServerProblems()) == 0
 	return status
 }
 

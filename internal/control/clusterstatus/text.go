@@ -133,6 +133,10 @@ func printSummary(printLine linePrinter, status *series.ClusterStatus) {
 		printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned, %d unavailable. Problems: %d.",
 			status.ClusterID, describeCluster(status), ranges.Serving, ranges.Replaying, ranges.Unowned, ranges.Unavailable, len(problems))
 	}
+	if devices := status.Devices; devices != nil {
+		printLine("Devices: %d ok, %d invalid, %d silent, %d never connected. Collectors: %d, of which %d down.",
+			devices.OK, devices.Invalid, devices.Silent, devices.NeverConnected, devices.CollectorCount, devices.DownCollectorCount)
+	}
 	for _, tolerance := range status.Tolerances {
 		outcome := outcomeDescriptions[tolerance.Outcome]
 		if tolerance.Reason != "" {
@@ -201,7 +205,7 @@ func quoteArgument(text string) string {
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
-// describeCluster says "ready" only of a cluster without any problem.
+// describeCluster says "ready" only of a cluster whose servers have no problem.
 func describeCluster(status *series.ClusterStatus) string {
 	switch {
 	case !status.Ready:

@@ -103,6 +103,8 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"POST /v1/deletions/undo":     a.bufferBody(a.newDeletionsHandler(export.UndoDeletions)),
 		"POST /v1/conflicts/prefer":   a.bufferBody(a.limitWriters(a.handlePreferRun)),
 		"PUT /v1/deletions/period":    a.bufferBody(a.handleSetUndoPeriod),
+		"GET /v1/devices":             a.handleListDevices,
+		"DELETE /v1/collectors":       a.handleForgetCollector,
 		"POST /v1/backups":            a.bufferBody(a.handleBackup),
 	}
 	for path, kind := range export.Kinds {

@@ -805,6 +805,37 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Backup'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/devices:
+    get:
+      operationId: listDevices
+      summary: The health of the devices and their collectors, in the order of their names
+      parameters:
+        - {name: prefix, in: query, description: The start of the names of the devices., schema: {type: string}}
+        - {name: state, in: query, schema: {type: array, items: {$ref: '#/components/schemas/DeviceState'}}}
+      responses:
+        '200':
+          description: The selected devices, and the collectors of those with the prefix.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [devices, collectors]
+                properties:
+                  devices: {type: array, items: {$ref: '#/components/schemas/Device'}}
+                  collectors: {type: array, items: {$ref: '#/components/schemas/Collector'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/collectors:
+    delete:
+      operationId: forgetCollector
+      summary: Remove a collector that is down, with the devices that no other one has
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: The collector is no longer listed.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -1486,12 +1517,55 @@ components:
         copied_object_count: {type: integer, format: int64}
         copied_bytes: {type: integer, format: int64}
         deleted_object_count: {type: integer, format: int64}
+    DeviceState: {type: string, enum: [ok, invalid, silent, never_connected]}
+    Device:
+      type: object
+      additionalProperties: false
+      required: [name, state, last_frame, latency, missing_fraction, flagged_fraction, detail, collectors]
+      properties:
+        name: {type: string}
+        state: {$ref: '#/components/schemas/DeviceState'}
+        last_frame: {type: integer, format: int64, nullable: true, description: The arrival time of the last data frame.}
+        latency: {type: integer, format: int64, nullable: true, description: 'The arrival time of the last decoded frame minus its timestamp, in nanoseconds.'}
+        missing_fraction: {type: number, description: The share of the frames that the timestamps skipped in the last 10 s.}
+        flagged_fraction: {type: number, description: The share of the status words that were bad in the last 10 s.}
+        detail: {type: string, description: The cause of a state other than ok.}
+        collectors:
+          type: array
+          items:
+            type: object
+            required: [name, state]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [ok, invalid, silent, never_connected, down], description: 'That of the device at this collector, unless it is down.'}
+    Collector:
+      type: object
+      additionalProperties: false
+      required: [name, state, last_report, device_count, spool_bytes]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [ok, down]}
+        last_report: {type: integer, format: int64, nullable: true}
+        device_count: {type: integer}
+        spool_bytes: {type: integer, format: int64, description: The size of its files with unacknowledged frames.}
+    DeviceCounts:
+      type: object
+      additionalProperties: false
+      description: Absent without collectors, and while their states are unknown.
+      required: [ok, invalid, silent, never_connected, collector_count, down_collector_count]
+      properties:
+        ok: {type: integer}
+        invalid: {type: integer}
+        silent: {type: integer}
+        never_connected: {type: integer}
+        collector_count: {type: integer}
+        down_collector_count: {type: integer}
     Status:
       type: object
       additionalProperties: false
       required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, finalization_held, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, voters, tolerances, quarantines, pins, problems, advisories, events]
       properties:
-        healthy: {type: boolean, description: There is no problem and no node is down.}
+        healthy: {type: boolean, description: 'No node is down, and there is no problem other than those of devices and collectors.'}
         ready: {type: boolean, description: Every range is serving.}
         stale: {type: boolean, description: The reporting node could not confirm that it knows the current nodes and replicas.}
         cluster_id: {type: string}
@@ -1514,6 +1588,7 @@ components:
         events: {type: array, items: {$ref: '#/components/schemas/ClusterEvent'}, description: 'The latest 200, oldest first.'}
         object_stores: {type: array, items: {$ref: '#/components/schemas/ObjectStore'}, description: Absent unless the cluster has had several.}
         quarantines: {type: array, items: {$ref: '#/components/schemas/Quarantine'}}
+        devices: {$ref: '#/components/schemas/DeviceCounts'}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
         problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
         advisories:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
@@ -72,6 +73,7 @@ func TestFleetViews(t *testing.T) {
 		"ManySensors":   checkEventOfManySensors,
 		"Frequency":     checkFleetFrequency,
 		"Quality":       checkQualityList,
+		"Devices":       checkDeviceList,
 		"Power":         checkPowerDialog,
 		"ShortGap":      checkShortGapInADay,
 		"StoppedStream": checkStoppedStreamNotice,
@@ -83,6 +85,16 @@ func TestFleetViews(t *testing.T) {
 			check(&subtestPage, connection)
 		})
 	}
+}
+
+func checkDeviceList(page *tab, connection *client.Client) {
+	require.NoError(page.T, connection.ReportDevices(page.Context(), series.CollectorReport{Name: "host1", Devices: []series.DeviceHealth{
+		{Name: "a", State: series.DeviceOK, LastFrame: new(int64(1_600_000_000e9)), Latency: new(int64(30e6))},
+		{Name: "<i>b", State: series.DeviceNeverConnected, Detail: "connection refused"},
+	}}))
+	page.click("#devices-tab")
+	page.waitForText("#collector-list tbody tr", `^host1\s+Down\s`)
+	page.waitForText("#device-list tbody tr", `(?s)^<i>b\s+Silent\s+all of its collectors are down\s+never.*\na\s+Silent.*2020-09-13 12:26:40.*0 of 1 OK`)
 }
 
 func checkEventList(page *tab, connection *client.Client) {

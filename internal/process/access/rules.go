@@ -91,6 +91,10 @@ var rules = addQueryRules(map[string]rule{
 
 	transport.AggregatePath: filtered(producers), // The owners receive the caller's grants.
 
+	"GET /v1/devices": filtered(readers),
+	pbconnect.DeviceServiceListDevicesProcedure:   filtered(readers),
+	pbconnect.DeviceServiceReportDevicesProcedure: filtered(writers),
+
 	defaultPattern: admins,
 })
 

@@ -85,6 +85,8 @@ func describeCall(message any, getState func() *cluster.State) (_ series.AuditAc
 		return series.AuditCreateToken, []details{describeToken(request.Token.ToToken())}
 	case *pb.RevokeTokenRequest:
 		return series.AuditRevokeToken, []details{{"token": limitText(request.Name)}}
+	case *pb.ForgetCollectorRequest:
+		return series.AuditForgetCollector, []details{{"collector": limitText(request.Collector)}}
 	case *pb.AttestRequest:
 		return series.AuditAttest, []details{nil}
 	default:

@@ -116,6 +116,18 @@ func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus
 		samples.AddGauge("object_store_complete_ranges", "The ranges whose flushed data is wholly in an object store.",
 			float64(completeCount), "store", store.Site)
 	}
+	if devices := status.Devices; devices != nil {
+		for state, count := range map[series.DeviceState]int{
+			series.DeviceOK: devices.OK, series.DeviceInvalid: devices.Invalid, series.DeviceSilent: devices.Silent, series.DeviceNeverConnected: devices.NeverConnected,
+		} {
+			samples.AddGauge("devices", "The devices of all collectors, by state.", float64(count), "state", string(state))
+		}
+		for state, count := range map[series.DeviceState]int{
+			series.DeviceOK: devices.CollectorCount - devices.DownCollectorCount, series.CollectorDown: devices.DownCollectorCount,
+		} {
+			samples.AddGauge("collectors", "The collectors by state.", float64(count), "state", string(state))
+		}
+	}
 	// The codes that alert rules select have a series at all times.
 	problemCounts := map[string]float64{
 		"config_store_full": 0, "config_store_usage_high": 0, "gc_failing": 0, "gc_suspended": 0, "tokens_file_invalid": 0,

@@ -26,6 +26,7 @@ import (
 	"github.com/phasordb/phasordb/internal/process/audit"
 	"github.com/phasordb/phasordb/internal/process/server"
 	"github.com/phasordb/phasordb/internal/query/source"
+	"github.com/phasordb/phasordb/internal/server/devicehealth"
 	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -64,7 +65,9 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 	defer api.close()
 	exports := &audit.ExportRecorder{Log: env.Audit, IsPermitted: func() bool { return access.IsFinalized(env.Policy.Cluster) }}
 	defer context.AfterFunc(ctx, exports.Flush)()
-	serveNode(env, component, config, exports)
+	devices := devicehealth.NewTracker(task.System, env.Config, config.Address)
+	go devices.Run(ctx)
+	serveNode(env, component, config, exports, devices)
 	serveAuditLog(env, component, component.GetObjectStore())
 	if err := checkAdvertisedAddress(ctx, env); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
@@ -84,7 +87,7 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 }
 
 // serveNode registers the write stream, the RPCs and the metrics.
-func serveNode(env *server.Environment, component *node.Node, config node.Config, exports *audit.ExportRecorder) {
+func serveNode(env *server.Environment, component *node.Node, config node.Config, exports *audit.ExportRecorder, devices *devicehealth.Tracker) {
 	trees := component.GetTreeStore().(*tree.Store)
 	snapshots := component.GetSnapshotService()
 	status := clusterstatus.NewService(clusterstatus.Dependencies{
@@ -112,7 +115,8 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	tokens := &access.TokenService{ConfigStore: env.Config, File: env.Policy.Tokens, SaveCheckpoint: component.SaveCheckpoint}
 	env.Mux.Handle(pbconnect.NewTokenServiceHandler(tokens, options, audited))
-	env.Mux.Handle(pbconnect.NewNodeServiceHandler(nodeService{component, env.Policy.Tokens}, options))
+	env.Mux.Handle(limitCalls(pbconnect.NewDeviceServiceHandler(devices, publicOptions, audited)))
+	env.Mux.Handle(pbconnect.NewNodeServiceHandler(nodeService{component, env.Policy.Tokens, devices}, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, ticketed, audited))
 	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })
 }

@@ -26,7 +26,7 @@ var immediatePaths = []string{
 	// The node that reads a slice has admitted that read.
 	pbconnect.JournalServiceReadSliceProcedure,
 	// Monitoring, which must show a congestion.
-	"/healthz", influxHealthPath, "/ping", "/metrics", "/debug/pprof/",
+	"/healthz", influxHealthPath, "/ping", "/metrics", "/debug/pprof/", pbconnect.DeviceServiceReportDevicesProcedure,
 }
 
 func isImmediate(path string) bool {

@@ -1,6 +1,6 @@
 """A client of the PhasorDB HTTP API, on pyarrow and pandas."""
 
-from ._client import ChangedInterval, Client, Conflict, ConflictingRun, Partition, Scan, Snapshot, Stream
+from ._client import ChangedInterval, Client, Conflict, ConflictingRun, Device, Partition, Scan, Snapshot, Stream
 from ._errors import PhasorDBError
 from ._subscription import Batch, Deletion, Points, Subscription
 from ._tables import Tables
@@ -12,6 +12,7 @@ __all__ = [
     "Conflict",
     "ConflictingRun",
     "Deletion",
+    "Device",
     "Partition",
     "PhasorDBError",
     "Points",

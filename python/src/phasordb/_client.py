@@ -53,6 +53,19 @@ class Stream(TypedDict):
     tags: dict[str, str]
 
 
+class Device(TypedDict):
+    """The health of a device, with times in nanoseconds."""
+
+    name: str
+    state: Literal["ok", "invalid", "silent", "never_connected"]
+    last_frame: int | None
+    latency: int | None
+    missing_fraction: float
+    flagged_fraction: float
+    detail: str
+    collectors: list[dict[str, str]]
+
+
 class Snapshot(TypedDict):
     """A snapshot, with times in Unix nanoseconds. A whole one has its counts only if it was measured."""
 
@@ -311,6 +324,19 @@ class Client:
         body = _write.encode_table(part)
         reply = self._transport.send_write("/v1/write", body, "application/vnd.apache.arrow.stream")
         return int(json.loads(reply)["point_count"])
+
+    def update_tags(self, changes: Mapping[str, str | None], /, **selection: Unpack[Selection]) -> int:
+        """Set the tags in `changes` on the selected streams, and return their number. None removes a tag."""
+        path = "/v1/streams?" + encode_form(selection).decode()
+        body = json.dumps({"tags": dict(changes)}).encode()
+        if "unit" in changes:
+            self._written_units.clear()
+        return int(json.loads(self._transport.send_write(path, body, "application/json", "PATCH"))["stream_count"])
+
+    def list_devices(self, *, prefix: str | None = None, state: str | Sequence[str] | None = None) -> list[Device]:
+        """Return the health of the devices that collectors receive, in the order of their names."""
+        path = "/v1/devices?" + encode_form({"prefix": prefix, "state": state}).decode()
+        return cast(list[Device], json.loads(self._transport.send_request("GET", path))["devices"])
 
     def create_snapshot(self, name: str, **selection: Unpack[IntervalSelection]) -> Snapshot:
         """Create a snapshot of the selection, or of everything. After a retryable error, it may exist."""

@@ -223,8 +223,8 @@ class Transport:
         """Send one request, and return a successful reply, which the caller must close."""
         return require_success(self._open(method, url, body, {"Content-Type": content_type}))
 
-    def send_write(self, path: str, body: bytes, content_type: str) -> bytes:
-        """Call POST like send_request. The write takes effect at most once, and not after this has returned."""
+    def send_write(self, path: str, body: bytes, content_type: str, method: str = "POST") -> bytes:
+        """Act like send_request. The write takes effect at most once, and not after this has returned."""
         may_be_stored = is_clock_confirmed = False
 
         def send_attempt(url: str) -> bytes:
@@ -232,7 +232,7 @@ class Transport:
             header = producer.format_header(self._clock_offset, may_be_stored, is_clock_confirmed)
             headers = {"Content-Type": content_type, ATTEMPT_HEADER: header}
             try:
-                with translate_network_errors(), self._open("POST", url + path, body, headers) as reply:
+                with translate_network_errors(), self._open(method, url + path, body, headers) as reply:
                     if cluster_time := reply.headers[TIME_HEADER]:
                         self._clock_offset = int(cluster_time) - time.time_ns()
                         is_clock_confirmed = True

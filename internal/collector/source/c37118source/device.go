@@ -5,21 +5,14 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
-	"path/filepath"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/formats/tomlfile"
 	"github.com/phasordb/phasordb/series"
 )
 
-// These limits leave room for the names and tags that a configuration frame adds.
-const (
-	maxDeviceNameBytes = 256
-	maxDeviceTagCount  = 32
-)
+// maxDeviceTagCount leaves room for the tags that a configuration frame adds.
+const maxDeviceTagCount = 32
 
 // Device is one data stream to collect: a table of the device file, which
 // docs/collect.md describes.
@@ -37,23 +30,11 @@ type Device struct {
 
 // LoadDevices reads and validates the TOML device file at path.
 func LoadDevices(path string) ([]Device, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
 	var file struct {
 		Devices []Device `toml:"device"`
 	}
-	err = toml.NewDecoder(strings.NewReader(strings.TrimPrefix(string(content), "\uFEFF"))).DisallowUnknownFields().Decode(&file)
-	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		err = fmt.Errorf("unknown key:\n%s", unknown.String())
-	} else if syntax, isSyntax := errors.AsType[*toml.DecodeError](err); isSyntax {
-		err = fmt.Errorf("invalid TOML:\n%s", syntax.String())
-	} else if err == nil {
-		err = validateDevices(file.Devices)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("device file %s: %w", filepath.Clean(path), err)
+	if err := tomlfile.Load("device file", path, &file, func() error { return validateDevices(file.Devices) }); err != nil {
+		return nil, err
 	}
 	return file.Devices, nil
 }
@@ -86,8 +67,8 @@ func (d Device) validate() error {
 	stream := series.Named(d.Name)
 	stream.Tags = d.Tags
 	switch {
-	case d.Name == "" || len(d.Name) > maxDeviceNameBytes:
-		return fmt.Errorf("name has %d bytes, expected 1 to %d", len(d.Name), maxDeviceNameBytes)
+	case d.Name == "" || len(d.Name) > series.MaxDeviceNameBytes:
+		return fmt.Errorf("name has %d bytes, expected 1 to %d", len(d.Name), series.MaxDeviceNameBytes)
 	case d.IDCode == 0:
 		return errors.New("id_code is missing or 0, expected the IDCODE of the data stream")
 	case d.ConfigFrame != 0 && d.ConfigFrame != 2 && d.ConfigFrame != 3:
@@ -104,6 +85,11 @@ func (d Device) validate() error {
 		return fmt.Errorf("listen=%q, expected HOST:PORT", d.Listen)
 	}
 	return stream.Validate()
+}
+
+// hasSameSource reports whether other differs from d at most in its name and its tags.
+func (d Device) hasSameSource(other Device) bool {
+	return d.IDCode == other.IDCode && d.Address == other.Address && d.Listen == other.Listen && (d.ConfigFrame == 3) == (other.ConfigFrame == 3)
 }
 
 // splitAddress returns "tcp" or "udp" and HOST:PORT, or empty strings if Address has another form.

@@ -1,11 +1,11 @@
 package c37118source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"sync"
@@ -32,94 +32,50 @@ const (
 	maxDrainDuration  = time.Second
 )
 
-// Options configures a Group. Every field is required.
-type Options struct {
-	Logger *slog.Logger
-	// SilenceTimeout is the time without data after which a device is connected again.
-	SilenceTimeout time.Duration
-	// ConfirmationTimeout is how long the first frames of a connection wait for the answer to a second request for the configuration.
-	ConfirmationTimeout time.Duration
-	// Dial has the contract of (*net.Dialer).DialContext.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// GetReadDelay returns the time for which frames may stay in the kernel's buffer without missing the next TakeOutput.
-	GetReadDelay func() time.Duration
-}
-
-// Group connects the receivers of a device file to the network.
-type Group struct {
-	// Receivers has an element for each device.
-	Receivers []*Receiver
-	options   Options
-	listeners map[string]*listener
-}
-
-// OpenGroup opens the UDP sockets of devices, which Run closes.
-func OpenGroup(devices []Device, options Options) (*Group, error) {
-	if err := validateDevices(devices); err != nil {
-		return nil, err
-	}
-	g := &Group{options: options, listeners: map[string]*listener{}}
-	for _, device := range devices {
-		r := newReceiver(device, options.Logger.With("device", device.Name))
-		if device.Address != "" {
-			r.matcher.confirmationTimeout = options.ConfirmationTimeout
-		}
-		if g.Receivers = append(g.Receivers, r); device.Listen == "" {
-			continue
-		}
-		if g.listeners[device.Listen] == nil {
-			opened, err := openListener(device.Listen, r)
-			if err != nil {
-				g.closeListeners()
-				return nil, err
-			}
-			g.listeners[device.Listen] = opened
-		}
-		g.listeners[device.Listen].receivers[device.IDCode] = r
-	}
-	return g, nil
-}
-
-func (g *Group) closeListeners() {
-	for _, l := range g.listeners {
-		l.conn.Close()
-	}
-}
-
-// Run receives until ctx ends, and then reads what the sockets still hold.
-func (g *Group) Run(ctx context.Context) {
-	var sessions, listeners sync.WaitGroup
-	for _, r := range g.Receivers {
-		r.startSession(time.Now()) // Before the listeners, because it invalidates a configuration that has arrived.
-		sessions.Go(func() { g.runSessions(ctx, r) })
-	}
-	for _, l := range g.listeners {
-		listeners.Go(l.receiveDatagrams)
-	}
-	sessions.Wait()
-	for _, l := range g.listeners {
-		interruptReader(l.conn)
-	}
-	listeners.Wait()
-	g.closeListeners()
-}
-
 // listener is a local UDP socket that one or more devices send to.
 type listener struct {
-	conn      *net.UDPConn
+	conn   *net.UDPConn
+	reader sync.WaitGroup
+
+	// mutex is held while a receiver processes a datagram.
+	mutex     sync.Mutex
 	receivers map[uint16]*Receiver
-	// first receives the datagrams with an unknown IDCODE, and reports them.
+	// first receives the datagrams with an unknown IDCODE, and reports them. It is nil without receivers.
 	first *Receiver
 }
 
-func openListener(address string, first *Receiver) (*listener, error) {
-	conn, err := net.ListenPacket("udp", address)
+func openListener(device Device) (*listener, error) {
+	conn, err := net.ListenPacket("udp", device.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("device %q: %w", first.device.Name, err)
+		return nil, fmt.Errorf("device %q: %w", device.Name, err)
 	}
-	l := &listener{conn.(*net.UDPConn), map[uint16]*Receiver{}, first}
+	l := &listener{conn: conn.(*net.UDPConn), receivers: map[uint16]*Receiver{}}
 	_ = l.conn.SetReadBuffer(udpBufferBytes) // The default size also works.
 	return l, nil
+}
+
+func (l *listener) addReceiver(r *Receiver) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.receivers[r.device.IDCode], l.first = r, cmp.Or(l.first, r)
+}
+
+func (l *listener) removeReceiver(r *Receiver) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if delete(l.receivers, r.device.IDCode); l.first == r {
+		l.first = nil
+		for _, l.first = range l.receivers {
+			break
+		}
+	}
+}
+
+// close first reads what the socket holds.
+func (l *listener) close() {
+	interruptReader(l.conn)
+	l.reader.Wait()
+	l.conn.Close()
 }
 
 // interruptReader makes the reader of conn drain it and return.
@@ -144,12 +100,14 @@ func (l *listener) receiveDatagrams() {
 	buffer := make([]byte, c37118.MaxFrameBytes)
 	read := func() (int, error) {
 		size, err := l.conn.Read(buffer)
-		r := l.receivers[c37118.PeekIDCode(buffer[:size])]
-		if r == nil {
-			r = l.first
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if r := cmp.Or(l.receivers[c37118.PeekIDCode(buffer[:size])], l.first); r != nil {
+			r.receiveBytes(&splitter, buffer[:size], time.Now())
+			if r.counters.Add(source.CorruptBytes, splitter.Reset()); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+				r.recordFailure(err)
+			}
 		}
-		r.receiveBytes(&splitter, buffer[:size], time.Now())
-		r.counters.Add(source.CorruptBytes, splitter.Reset())
 		return size, err
 	}
 	for {
@@ -157,21 +115,21 @@ func (l *listener) receiveDatagrams() {
 			drainSocket(l.conn, read)
 			return
 		} else if err != nil {
-			l.first.counters.RecordProblem(source.ConnectionFailures, 1, err.Error())
 			time.Sleep(reconnectBackoff.Initial)
 		}
 	}
 }
 
-// runSessions keeps one device streaming until ctx ends. The caller has started the first session of r.
-func (g *Group) runSessions(ctx context.Context, r *Receiver) {
+// runSessions keeps one device streaming until ctx ends. The caller has started the first session.
+func (g *Group) runSessions(ctx context.Context, m *member) {
+	r := m.Receiver
 	for failureCount := 1; ; failureCount++ {
 		previousArrival := r.getLastArrival()
-		err := g.runSession(ctx, r)
+		err := g.runSession(ctx, r, m.listener)
 		if ctx.Err() != nil {
 			return
 		}
-		r.counters.RecordProblem(source.ConnectionFailures, 1, err.Error())
+		r.recordFailure(err)
 		if r.getLastArrival().After(previousArrival) {
 			failureCount = 1
 		}
@@ -184,7 +142,7 @@ func (g *Group) runSessions(ctx context.Context, r *Receiver) {
 
 // runSession connects to a device and sends it commands, until the connection
 // fails, the device is silent or ctx ends.
-func (g *Group) runSession(ctx context.Context, r *Receiver) error {
+func (g *Group) runSession(ctx context.Context, r *Receiver, l *listener) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	network, address := r.device.splitAddress()
@@ -192,12 +150,12 @@ func (g *Group) runSession(ctx context.Context, r *Receiver) error {
 	switch {
 	case network == "":
 		sendFrame = io.Discard.Write
-	case network == "udp" && r.device.Listen != "":
+	case network == "udp" && l != nil:
 		remote, err := net.ResolveUDPAddr(network, address)
 		if err != nil {
 			return err
 		}
-		sendFrame = func(frame []byte) (int, error) { return g.listeners[r.device.Listen].conn.WriteToUDP(frame, remote) }
+		sendFrame = func(frame []byte) (int, error) { return l.conn.WriteToUDP(frame, remote) }
 	default:
 		dialCtx, cancelDial := context.WithTimeout(ctx, g.options.SilenceTimeout)
 		conn, err := g.options.Dial(dialCtx, network, address)

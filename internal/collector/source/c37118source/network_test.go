@@ -1,7 +1,6 @@
 package c37118source
 
 import (
-	"context"
 	"log/slog"
 	"net"
 	"slices"
@@ -16,16 +15,18 @@ import (
 )
 
 func openTestGroup(t *testing.T, devices ...Device) *Group {
-	g, err := OpenGroup(devices, Options{
+	g := NewGroup(Options{
 		Logger: slog.New(slog.DiscardHandler), SilenceTimeout: time.Minute, GetReadDelay: func() time.Duration { return 0 },
+		PrepareReceiver: func(*Receiver) {}, FinishReceivers: func([]*Receiver) {},
 	})
+	_, err := g.Update(devices)
 	require.NoError(t, err)
 	return g
 }
 
 func TestInterruptedReaderReadsTheFramesInItsSocket(t *testing.T) {
 	const frameCount = 1000
-	g, config := openTestGroup(t, newTestReceiver("tcp").device), testframes.BuildConfig(1, "VA")
+	g, r, config := NewGroup(Options{GetReadDelay: func() time.Duration { return 0 }}), newTestReceiver("tcp"), testframes.BuildConfig(1, "VA")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -39,8 +40,8 @@ func TestInterruptedReaderReadsTheFramesInItsSocket(t *testing.T) {
 		testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 1, frameCount)))
 	require.NoError(t, err)
 	interruptReader(conn)
-	require.Error(t, g.readConnection(conn, g.Receivers[0]))
-	require.EqualValues(t, frameCount, g.Receivers[0].counters.Get(source.ReceivedFrames))
+	require.Error(t, g.readConnection(conn, r))
+	require.EqualValues(t, frameCount, r.counters.Get(source.ReceivedFrames))
 }
 
 func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {
@@ -58,10 +59,8 @@ func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	g.Run(ctx)
-	for index, r := range g.Receivers {
+	g.Close()
+	for index, r := range g.ListReceivers() {
 		actual := map[int64]float64{}
 		addMagnitudes(t, actual, r.TakeOutput(time.Now(), true).Batches)
 		require.Equal(t, map[int64]float64{testframes.GetTime(0): 0, testframes.GetTime(1): float64(index + 1)}, actual)

@@ -50,7 +50,10 @@ type Receiver struct {
 	// recordedAt is the creation time of the runs of a recording, whose frames have no times of arrival.
 	recordedAt time.Time
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// tags replaces device.Tags, because a reload can change it.
+	tags      map[string]string
+	health    healthState
 	fragments c37118.Reassembler
 	clock     c37118.Clock
 	// config and lastConfig are nil until the first configuration arrives. lastConfigFrame has its time.
@@ -88,7 +91,7 @@ func newReceiver(device Device, logger *slog.Logger) *Receiver {
 	counters := new(source.Counters)
 	r := &Receiver{
 		device: device, logger: logger, counters: counters, hasCommand: task.NewSignal(), needsConfig: true, hasBreak: true,
-		timeline: timeline{counters: counters},
+		tags: device.Tags, timeline: timeline{counters: counters},
 	}
 	r.matcher = configMatcher{acceptFrame: r.acceptFrame, rejectFrame: r.rejectFrame, reportAssumption: r.reportAssumption}
 	if network, _ := device.splitAddress(); network == "udp" || device.Listen != "" {
@@ -102,6 +105,13 @@ func (r *Receiver) GetDeviceName() string { return r.device.Name }
 
 // GetCounters returns the counters of the device.
 func (r *Receiver) GetCounters() *source.Counters { return r.counters }
+
+// setTags applies to the configurations that follow. The streams of the earlier ones exist, and keep their tags.
+func (r *Receiver) setTags(tags map[string]string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tags = tags
+}
 
 // LogProblems logs each counter that increased, unless it was logged within minInterval.
 func (r *Receiver) LogProblems(now time.Time, minInterval time.Duration) {
@@ -286,6 +296,9 @@ func (r *Receiver) receiveData(frame c37118.Frame, now time.Time) {
 	r.matcher.rejectOldest(func(*dataFrame) bool { return r.matcher.heldBytes > maxHeldBytes })
 	r.isStreaming, r.lastDataAt = r.isStarted, now
 	r.hasBreak, r.lastSeconds, r.lastArrival = false, frame.Seconds, now
+	if !r.heldLog.isReplaying {
+		r.health.lastFrameAt, r.health.lastFailure = now, ""
+	}
 	if r.matcher.needsConfig() && !neededConfig || r.matcher.needsConfirmation() && !neededConfirmation {
 		r.hasCommand.Notify()
 	}
@@ -300,6 +313,7 @@ func (r *Receiver) acceptFrame(frame *dataFrame, config *configuration) {
 		r.timeline.lastArrival = time.Time{} // The original arrival is unknown, so any step forward can be a downtime.
 	}
 	r.counters.Add(source.ReceivedFrames, 1)
+	r.health.addDecodedFrame(frame, frameTime, config)
 	creationTime := frame.arrival
 	if r.matcher.isRecording {
 		creationTime = r.recordedAt
@@ -356,7 +370,7 @@ func (r *Receiver) encodeConfig(config *configuration) []byte {
 func (r *Receiver) getSchema(config *configuration) source.Schema {
 	if config.schema == "" {
 		device := series.Named(r.device.Name)
-		device.Tags = r.device.Tags
+		device.Tags = r.tags
 		configType, _ := r.device.selectConfigFrame()
 		config.schema = source.EncodeSchema(device, byte(configType), config.body)
 	}
@@ -394,6 +408,13 @@ func (r *Receiver) ExpireHeldFrames(now time.Time) {
 	r.matcher.rejectOldest(func(frame *dataFrame) bool {
 		return r.matcher.needsConfig() && now.Sub(frame.arrival) > maxHoldDuration
 	})
+}
+
+// rejectHeldFrames leaves no frame waiting for a configuration.
+func (r *Receiver) rejectHeldFrames() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.matcher.rejectOldest(func(*dataFrame) bool { return true })
 }
 
 // TakeOutput returns the results of the frames since the last call. isFinal states that no frame follows.
