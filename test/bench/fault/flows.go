@@ -17,6 +17,8 @@ import (
 const (
 	sentFlow     = "tcp sport . ip daddr . tcp dport"
 	receivedFlow = "tcp dport . ip saddr . tcp sport"
+	// maxFlowCount includes each connection attempt during an outage.
+	maxFlowCount = 1 << 20
 )
 
 var loopbackAddress = netip.MustParseAddr("127.0.0.1")
@@ -59,12 +61,14 @@ func (t *filterTable) addFlowSet(name string, address netip.Addr, processes []lo
 		ports = append(ports, port)
 		groupIDs = append(groupIDs, fmt.Sprint(process.UnixGroupID()))
 	}
-	t.add("set", "%s { type inet_service . ipv4_addr . inet_service; flags dynamic; size 65536; }", name)
+	t.add("set", "%s { type inet_service . ipv4_addr . inet_service; flags dynamic; size %d; }", name, maxFlowCount)
 	if len(flows) > 0 {
 		t.add("element", "%s { %s }", name, strings.Join(flows, ", "))
 	}
-	portList := strings.Join(ports, ", ")
-	t.add("rule", "output ip saddr %s meta skgid { %s } add @%s { %s }", address, strings.Join(groupIDs, ", "), name, sentFlow)
+	portList, groupList := strings.Join(ports, ", "), strings.Join(groupIDs, ", ")
+	// Another process can reuse the port of a closed connection, and must not inherit its delays or its faults.
+	t.add("rule", "output ip saddr %s tcp flags & (syn|ack) == syn meta skgid != { %s } delete @%s { %s }", address, groupList, name, sentFlow)
+	t.add("rule", "output ip saddr %s meta skgid { %s } add @%s { %s }", address, groupList, name, sentFlow)
 	t.add("rule", "output ip saddr %s tcp sport { %s } add @%s { %s }", address, portList, name, sentFlow)
 	for _, chain := range []string{"output", "prerouting iifname != lo"} {
 		t.add("rule", "%s ip daddr %s tcp dport { %s } add @%s { %s }", chain, address, portList, name, receivedFlow)

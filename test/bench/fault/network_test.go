@@ -4,10 +4,13 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strconv"
 	"strings"
 	"testing"
@@ -122,4 +125,20 @@ func TestBlockedClientsAloneCannotReachAnEndpoint(t *testing.T) {
 	require.NoError(t, err)
 	response.Body.Close()
 	require.NoError(t, undo())
+}
+
+func TestReusedPortDoesNotInheritAFault(t *testing.T) {
+	isolated, healthy := startEndpoint(t), startEndpoint(t)
+	table, flows, err := newLoopbackTable([]localcluster.Process{isolated})
+	require.NoError(t, err)
+	// The private namespace has no other user of this port.
+	source, target := netip.AddrPortFrom(loopbackAddress, 20000), netip.MustParseAddrPort(healthy.Address())
+	table.add("element", "flows { %d . %s . %d }", source.Port(), target.Addr(), target.Port())
+	table.addDropRule(flows.sent)
+	undo, err := table.install()
+	require.NoError(t, err)
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(source), Timeout: 10 * time.Second}
+	conn, err := dialer.Dial("tcp", target.String())
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close(), undo()))
 }
