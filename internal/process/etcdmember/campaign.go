@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
@@ -65,16 +66,23 @@ func (c *campaigner) hasUnappliedEntries() bool {
 	return status.ID == uint64(c.server.MemberID()) && status.Applied < status.GetCommit()
 }
 
-// replaceLeader campaigns once, after the survivors before this member, unless termContext ends first.
+// replaceLeader campaigns once, after the candidates before this member, unless termContext ends first or it has voted for one of them.
 // It skips the pre-vote, which a follower refuses while it receives heartbeats.
-func (c *campaigner) replaceLeader(termContext context.Context, leader types.ID, survivors []types.ID, reason string) {
-	for range slices.Index(survivors, c.server.MemberID()) {
-		task.System.Sleep(termContext, max(campaignDelay, c.minCampaignTime/campaignDelayDivisor, syncsPerCampaign*c.measureSyncTime()))
+func (c *campaigner) replaceLeader(termContext context.Context, leader types.ID, candidates []types.ID, timing cluster.Timing, reason string) {
+	for range slices.Index(candidates, c.server.MemberID()) {
+		delay := max(campaignDelay, c.minCampaignTime/campaignDelayDivisor, syncsPerCampaign*c.measureSyncTime())
+		task.System.Sleep(termContext, delay+timing.RoundTrip/2)
 	}
-	if termContext.Err() == nil {
+	if termContext.Err() == nil && !c.hasVotedForOther() {
 		err := c.sendMessage(termContext, raftpb.MsgTimeoutNow, uint64(leader)) // As a leader that transfers its role.
 		slog.Warn("started an election, because "+reason, "error", err)
 	}
+}
+
+// hasVotedForOther reports whether another member's election is running. A campaign would depose its winner.
+func (c *campaigner) hasVotedForOther() bool {
+	status := c.readRaftStatus()
+	return status.ID == uint64(c.server.MemberID()) && status.Lead == 0 && status.GetVote() != 0 && status.GetVote() != status.ID
 }
 
 // runPreVotes campaigns whenever this member knows no leader, until ctx ends. Unlike Raft's

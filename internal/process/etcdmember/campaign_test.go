@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/phasordb/phasordb/internal/cluster"
 )
 
 const (
@@ -106,13 +108,32 @@ func TestSurvivorsElectALeaderEvenIfTheirCampaignsOverlap(t *testing.T) {
 				}
 				for member, termContext := range termContexts {
 					c := member.newCampaigner()
-					go c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, exitReason)
+					go c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, cluster.Timing{}, exitReason)
 					go c.runPreVotes(t.Context())
 				}
 				time.Sleep(15 * time.Second)
 				require.NotZero(t, first.Leader())
 				require.Equal(t, first.Leader(), second.Leader())
 			})
+		})
+	}
+}
+
+func TestDistantSurvivorsElectALeaderInOneCampaign(t *testing.T) {
+	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := newSurvivor(t, 1, 1, roundTrip/2), newSurvivor(t, 2, 1, roundTrip/2)
+			first.peer, second.peer = second, first
+			termContexts := map[*survivor]context.Context{}
+			for _, member := range []*survivor{first, second} {
+				termContexts[member], member.onLeader = context.WithCancel(t.Context())
+			}
+			for member, termContext := range termContexts {
+				go member.newCampaigner().replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, cluster.Timing{RoundTrip: roundTrip}, silenceReason)
+			}
+			time.Sleep(time.Second)
+			require.Equal(t, first.MemberID(), second.Leader())
+			require.EqualValues(t, failedLeaderTerm+1, second.readStatus().GetTerm())
 		})
 	}
 }
@@ -128,7 +149,9 @@ func TestLongElectionTimeoutSeparatesSlowCampaigns(t *testing.T) {
 			termContext, member.onLeader = context.WithCancel(t.Context())
 			c := member.newCampaigner()
 			c.minCampaignTime = 5 * time.Second / readTimeoutDivisor
-			campaigns = append(campaigns, func() { c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, silenceReason) })
+			campaigns = append(campaigns, func() {
+				c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, cluster.Timing{}, silenceReason)
+			})
 		}
 		go campaigns[0]()
 		go campaigns[1]()

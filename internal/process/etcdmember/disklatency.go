@@ -104,7 +104,7 @@ func (m *diskMeter) getLatency() (latency time.Duration, isKnown bool) {
 	return slices.Sorted(slices.Values(m.samples))[syncSampleCount/2], true
 }
 
-// reportLatency implements getDiskLatencyMethod. It makes a new sync, because
+// reportLatency returns nanoseconds, or zero if the latency is unknown. It makes a new sync, because
 // the median is still low if this disk became slow together with the leader's.
 func (m *diskMeter) reportLatency() uint64 {
 	if _, isKnown := m.getLatency(); !isKnown {

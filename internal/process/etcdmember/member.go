@@ -22,6 +22,7 @@ import (
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
@@ -104,13 +105,14 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	meter := cmp.Or(config.diskMeter, newDiskMeter())
 	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig(), identity: policy.Identity, stopPeerServer: func() {}}
 	monitor := &leaderMonitor{
-		clientTLS: s.clientTLS, meter: meter, readTimeout: config.ElectionTimeout / readTimeoutDivisor, waitForExit: waitForExit,
+		voters: &voterLinks{clientTLS: s.clientTLS, links: map[types.ID]*voterLink{}},
+		meter:  meter, readTimeout: config.ElectionTimeout / readTimeoutDivisor, waitForExit: waitForExit,
 	}
 	if config.waitForExit != nil {
 		monitor.waitForExit = config.waitForExit
 	}
 	settings.ServiceRegister = func(server *grpc.Server) {
-		registerService(server, monitor, meter)
+		registerService(server, monitor)
 		config.supervisor.registerService(server)
 	}
 	member, err = s.startEtcd(ctx)
@@ -157,7 +159,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	// etcd closes its database only after an attached function has returned.
 	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory) })
 	go monitor.run(ctx, config.OnLeaderChange)
-	go avoidSlowLeadership(ctx, member.Server, meter, s.clientTLS)
+	go monitor.avoidSlowLeadership(ctx)
 	return stop, nil
 }
 

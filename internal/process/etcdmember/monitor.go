@@ -3,13 +3,11 @@ package etcdmember
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -26,7 +24,9 @@ const (
 	stableTermDuration   = 10 * time.Second
 	maxReadTimeoutFactor = 16
 	// agreementInterval separates the requests to each other follower.
-	agreementInterval = 5 * time.Millisecond
+	agreementInterval = 10 * time.Millisecond
+	// A running member answers within answerTimeout of its normal round trip.
+	answerTimeout = 20 * time.Millisecond
 
 	exitReason    = "the process of the etcd leader has ended"
 	silenceReason = "the etcd leader answers no majority in time"
@@ -35,7 +35,7 @@ const (
 // leaderMonitor replaces a leader that has exited, or is silent or slow, without waiting for Raft's timeout.
 // Such an election skips the pre-vote, so it starts only once a majority of the voters suspects the leader.
 type leaderMonitor struct {
-	clientTLS   *tls.Config
+	voters      *voterLinks
 	meter       *diskMeter
 	readTimeout time.Duration
 	waitForExit func(ctx context.Context, peerURL string) bool
@@ -47,7 +47,7 @@ type leaderMonitor struct {
 	exitedLeader, lateLeader atomic.Uint64
 
 	mutex sync.Mutex
-	// readTimes outlives a term, so a slow leader is compared with its predecessor.
+	// readTimes has the reads of the present term.
 	readTimes cluster.RoundTripMeter
 }
 
@@ -57,13 +57,14 @@ func (m *leaderMonitor) getSuspect() uint64 {
 
 // startCampaigner precedes run, because server becomes ready only once it has a leader.
 func (m *leaderMonitor) startCampaigner(ctx context.Context, server *etcdserver.EtcdServer) {
-	m.server = server
+	m.server, m.voters.server = server, server
 	m.campaigner = &campaigner{server: server, minCampaignTime: m.readTimeout, measureSyncTime: m.meter.measureLatency, readRaftStatus: readRaftStatus}
 	go m.campaigner.runPreVotes(ctx)
 }
 
 // run calls onChange whenever this member learns of a new leader, until ctx ends.
 func (m *leaderMonitor) run(ctx context.Context, onChange func()) {
+	go m.voters.run(ctx)
 	timeouts := retry.Backoff{Initial: m.readTimeout, Max: maxReadTimeoutFactor * m.readTimeout}
 	for shortTermCount := 0; ctx.Err() == nil; {
 		changed, leader := m.server.LeaderChangedNotify(), m.server.Cluster().Member(m.server.Leader())
@@ -91,12 +92,16 @@ func (m *leaderMonitor) run(ctx context.Context, onChange func()) {
 
 // startProbes monitors leader until termContext ends.
 func (m *leaderMonitor) startProbes(termContext context.Context, leader *membership.Member, getReadTimeout func() time.Duration) {
+	m.resetReadTimes()
 	var once sync.Once
 	suspectLeader := func(suspicionContext context.Context, suspect *atomic.Uint64, reason string) {
 		suspect.Store(uint64(leader.ID))
 		defer suspect.CompareAndSwap(uint64(leader.ID), 0)
-		if m.waitForAgreement(suspicionContext, leader.ID) {
-			go once.Do(func() { m.campaigner.replaceLeader(termContext, leader.ID, listSurvivors(m.server, leader.ID), reason) })
+		if suspectedAt := time.Now(); m.waitForAgreement(suspicionContext, leader.ID) {
+			go once.Do(func() {
+				candidates := m.listCandidates(termContext, leader.ID, suspectedAt)
+				m.campaigner.replaceLeader(termContext, leader.ID, candidates, m.voters.getTiming(leader.ID), reason)
+			})
 		}
 		<-suspicionContext.Done()
 	}
@@ -106,16 +111,15 @@ func (m *leaderMonitor) startProbes(termContext context.Context, leader *members
 		}
 	}()
 	go task.System.Repeat(termContext, retryDelay, func() {
-		if readContext := m.startRead(termContext); m.isReadLate(readContext, getReadTimeout()) {
+		if readContext := m.startRead(termContext); m.isReadLate(readContext, getReadTimeout()+m.getDistanceAllowance(leader.ID)) {
 			suspectLeader(readContext, &m.lateLeader, silenceReason)
 		}
 	})
 }
 
 // waitForAgreement returns true once a majority of the voters suspects leader, and false if ctx ends first.
+// Its requests continue until then, because they also show which voters run.
 func (m *leaderMonitor) waitForAgreement(ctx context.Context, leader types.ID) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	survivors := listSurvivors(m.server, leader)
 	if !slices.Contains(survivors, m.server.MemberID()) {
 		return false // This member is a learner.
@@ -135,23 +139,28 @@ func (m *leaderMonitor) waitForAgreement(ctx context.Context, leader types.ID) b
 	return false
 }
 
-// waitForSuspicion returns true once the follower suspects leader or knows none, and false if ctx ends first.
+// waitForSuspicion returns true once the follower agrees, and false if ctx ends first.
+// Its requests overlap, so that a suspicion which begins later costs no further round trip.
 func (m *leaderMonitor) waitForSuspicion(ctx context.Context, followerID, leader types.ID) bool {
-	follower, err := dialMember(m.server.Cluster().Member(followerID), m.clientTLS)
-	if err != nil {
-		return false
+	pollContext, stopPolls := context.WithCancel(ctx)
+	defer stopPolls()
+	for ok := true; ok; ok = task.System.Sleep(pollContext, agreementInterval) {
+		go func() {
+			if m.voters.isAgreeing(pollContext, followerID, leader) {
+				stopPolls()
+			}
+		}()
 	}
-	defer follower.Close()
-	maintenance := etcdserverpb.NewMaintenanceClient(follower.ActiveConnection())
-	for ok := true; ok; ok = task.System.Sleep(ctx, agreementInterval) {
-		if fetchValue(ctx, follower, getSuspectMethod) == uint64(leader) {
-			return true
-		}
-		// A member of an earlier release agrees only in this way, after Raft's timeout.
-		status, err := maintenance.Status(ctx, new(etcdserverpb.StatusRequest))
-		if err == nil && status.Leader == 0 {
-			return true
-		}
+	return ctx.Err() == nil
+}
+
+// listCandidates returns the survivors in the order of their campaigns. It omits those before this member
+// that have not answered since suspectedAt, because they have probably failed together with leader.
+func (m *leaderMonitor) listCandidates(termContext context.Context, leader types.ID, suspectedAt time.Time) []types.ID {
+	survivors := listSurvivors(m.server, leader)
+	isSilent := func(id types.ID) bool { return id < m.server.MemberID() && !m.voters.hasAnswered(id, suspectedAt) }
+	if slices.ContainsFunc(survivors, isSilent) {
+		task.System.Sleep(termContext, m.voters.getTiming(leader).RoundTrip+answerTimeout-time.Since(suspectedAt))
 	}
-	return false
+	return slices.DeleteFunc(survivors, isSilent)
 }

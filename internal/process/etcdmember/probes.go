@@ -1,6 +1,7 @@
 package etcdmember
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -34,18 +36,24 @@ func (m *leaderMonitor) startRead(ctx context.Context) context.Context {
 	return readContext
 }
 
-// getNormalReadTime returns what the distances between sites add to every read.
-func (m *leaderMonitor) getNormalReadTime() time.Duration {
+func (m *leaderMonitor) resetReadTimes() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return min(m.readTimes.GetNormal(), cluster.Timing{RoundTrip: cluster.MaxSiteRoundTrip}.GetConfigStoreTime())
+	m.readTimes = cluster.RoundTripMeter{}
 }
 
-// isReadLate returns true once a read has taken timeout more than normal, and longer than this member's own disk explains.
+// getDistanceAllowance returns what the distances between sites can add to a read, which also waits for the preceding one.
+func (m *leaderMonitor) getDistanceAllowance(leader types.ID) time.Duration {
+	maxReadTime := 2 * m.voters.getTiming(leader).RoundTrip // To the leader, and to a majority.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return 2 * min(cmp.Or(m.readTimes.GetNormal(), maxReadTime), maxReadTime)
+}
+
+// isReadLate returns true once a read has taken timeout, and longer than this member's own disk explains.
 // If all disks are slow, an election only adds syncs.
 func (m *leaderMonitor) isReadLate(readContext context.Context, timeout time.Duration) bool {
 	startTime := time.Now()
-	timeout += m.getNormalReadTime()
 	if !task.System.Sleep(readContext, timeout/2) {
 		return false
 	}

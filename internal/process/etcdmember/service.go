@@ -18,14 +18,14 @@ const (
 	serviceName = "phasordb.v1.EtcdMemberService"
 	// getSuspectMethod returns the ID of the leader that the member suspects, or zero.
 	getSuspectMethod = "GetSuspect"
-	// getDiskLatencyMethod returns nanoseconds, or zero if the latency is unknown.
-	getDiskLatencyMethod = "GetDiskLatency"
+	// getLatencyMethod returns the nanoseconds that the member's disk and distance would add to a commit, or zero if they are unknown.
+	getLatencyMethod = "GetDiskLatency"
 )
 
-func registerService(server *grpc.Server, monitor *leaderMonitor, meter *diskMeter) {
+func registerService(server *grpc.Server, monitor *leaderMonitor) {
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Methods: []grpc.MethodDesc{
 		describeMethod(getSuspectMethod, monitor.getSuspect),
-		describeMethod(getDiskLatencyMethod, meter.reportLatency),
+		describeMethod(getLatencyMethod, monitor.reportLatency),
 	}}, nil)
 }
 
@@ -44,11 +44,8 @@ func dialMember(member *membership.Member, tlsConfig *tls.Config) (*clientv3.Cli
 	return clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, TLS: tlsConfig, Logger: zap.NewNop()})
 }
 
-// fetchValue returns zero if the call fails.
-func fetchValue(ctx context.Context, member *clientv3.Client, method string) uint64 {
+func fetchValue(ctx context.Context, member *clientv3.Client, method string) (uint64, error) {
 	var response wrapperspb.UInt64Value
-	if err := member.ActiveConnection().Invoke(ctx, "/"+serviceName+"/"+method, new(emptypb.Empty), &response); err != nil {
-		return 0
-	}
-	return response.Value
+	err := member.ActiveConnection().Invoke(ctx, "/"+serviceName+"/"+method, new(emptypb.Empty), &response)
+	return response.Value, err
 }
