@@ -59,8 +59,8 @@ func (s *session) resolveOutcomes(ctx context.Context, mayBlock bool) error {
 		err := s.loadMarks(ctx, slices.Collect(maps.Keys(firstEpochs)), func(ctx context.Context, owned *ownedRange) error {
 			return s.sequencer.loadSliceMarks(ctx, owned, firstEpochs[owned])
 		})
-		if err == nil && slices.ContainsFunc(s.pending, func(pending pendingMutation) bool { return pending.resend != nil }) {
-			err = s.sequencer.waitForCommits(ctx, s.source) // The marks of a Writer follow its commits.
+		if err == nil {
+			err = s.sequencer.waitForPortions(ctx, s.countDecidingPortions()) // The marks of a Writer follow its commits.
 		}
 		if err != nil {
 			return err
@@ -81,6 +81,21 @@ func (s *session) resolveOutcomes(ctx context.Context, mayBlock bool) error {
 		}
 		s.receivedAt = s.scheduler.Now()
 	}
+}
+
+// countDecidingPortions returns the number of the Sequencer's portions that include every earlier transmission of
+// the pending resent mutations. Lower numbers decide nothing, so the requests of a backlog do not wait for each other.
+func (s *session) countDecidingPortions() (portionCount uint64) {
+	for _, pending := range s.pending {
+		if pending.resend == nil {
+			continue
+		}
+		if pending.number <= s.source.maxNumber {
+			return s.source.portionCount
+		}
+		portionCount = s.source.initialPortionCount
+	}
+	return portionCount
 }
 
 // failUnreadRequests follows a failed read of the marks of roots. It leaves the outcomes of requests unknown, because their clients
@@ -223,8 +238,12 @@ func (s *Sequencer) acceptDuplicates(from *source, counter *mutationCounter, cou
 
 // waitForCommits returns when the portions of from, and those of its producer's earlier sessions, are committed.
 func (s *Sequencer) waitForCommits(ctx context.Context, from *source) error {
+	return s.waitForPortions(ctx, from.portionCount)
+}
+
+func (s *Sequencer) waitForPortions(ctx context.Context, portionCount uint64) error {
 	for {
-		hasCommitted := s.marks.watchCommits(from.portionCount)
+		hasCommitted := s.marks.watchCommits(portionCount)
 		if hasCommitted == nil {
 			return nil
 		}

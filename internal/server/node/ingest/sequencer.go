@@ -82,6 +82,8 @@ type source struct {
 	flow     *admission.Flow // Set by addSource.
 	// portionCount is that of the Sequencer after the last portion of the producer, or higher. Only the session accesses it.
 	portionCount uint64
+	// initialPortionCount is that of the Sequencer at the start of the session, and maxNumber the highest of the session's own portions.
+	initialPortionCount, maxNumber uint64
 
 	// The Sequencer's mutex guards these fields.
 	volume       *producerVolume
@@ -104,7 +106,7 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 func (s *Sequencer) addSource(added *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added.flow, added.portionCount = admission.NewFlow(), s.portionCount
+	added.flow, added.portionCount, added.initialPortionCount = admission.NewFlow(), s.portionCount, s.portionCount
 	added.volume = s.volumes.addSession(added.producer)
 }
 
@@ -168,6 +170,7 @@ func (s *Sequencer) appendPortion(
 	from.portionCount = s.portionCount
 	for _, pending := range next.mutations {
 		s.outdateTagChecks(from, pending)
+		from.maxNumber = max(from.maxNumber, pending.number)
 	}
 	if next.hasRequests {
 		s.marks.recordAppend(next.mutations)
