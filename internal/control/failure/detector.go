@@ -135,6 +135,11 @@ func (d *Detector) NeedsCommitLatency() bool {
 	})
 }
 
+// HasOverdueOwner reports whether an owner is about to count as silent.
+func (d *Detector) HasOverdueOwner() bool {
+	return slices.ContainsFunc(d.nodes, func(n *node) bool { return n.rangeCount > 0 && n.overdue >= maxSilence/2 })
+}
+
 // ReachesPeers reports whether a node has reported that other nodes reach it.
 func (d *Detector) ReachesPeers(id cluster.JournalID) bool {
 	n := d.nodesByID[id]

@@ -24,7 +24,7 @@ type configStore interface {
 	Follow(context.Context, func(*cluster.State))
 	Update(context.Context, cluster.Decision) (*cluster.State, error)
 	Commit(context.Context, *cluster.State, []cluster.Step) error
-	WaitForQuorum(context.Context) error
+	WaitForMajority(context.Context) error
 	ProbeCommit(context.Context) error
 }
 
@@ -44,8 +44,9 @@ func startController(ctx context.Context, dependencies Dependencies, store *conf
 	groups := group.Client{Scheduler: scheduler, Network: network}
 	sealer := &sealer{
 		scheduler: scheduler, store: store, groups: groups, proposals: proposals, onDirectSeal: dependencies.OnDirectSeal,
+		majority: &majorityProbe{scheduler: scheduler, store: store},
 	}
-	detector := newDetector(scheduler, network, store, sealer.beginSeals)
+	detector := newDetector(scheduler, network, store, sealer)
 	controller := &Controller{store: store, detector: detector}
 	measurements := &measurements{detector: detector, ignoresLoad: config.IgnoreLoad}
 	reassigner := &reassigner{scheduler: scheduler, store: store, proposals: proposals, getPlanner: measurements.getPlanner}

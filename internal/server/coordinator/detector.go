@@ -25,7 +25,7 @@ type detector struct {
 	scheduler   task.Scheduler
 	network     peer.Network
 	store       configStore
-	beginSeals  beginSealsFunc
+	sealer      *sealer
 	hasReport   task.Signal
 	commitProbe *commitProbe
 
@@ -34,12 +34,12 @@ type detector struct {
 	failures failure.Detector
 }
 
-func newDetector(scheduler task.Scheduler, network peer.Network, store configStore, beginSeals beginSealsFunc) *detector {
+func newDetector(scheduler task.Scheduler, network peer.Network, store configStore, sealer *sealer) *detector {
 	return &detector{
 		scheduler:   scheduler,
 		network:     network,
 		store:       store,
-		beginSeals:  beginSeals,
+		sealer:      sealer,
 		hasReport:   task.NewSignal(),
 		commitProbe: &commitProbe{scheduler: scheduler, store: store, isRequested: task.NewSignal()},
 		reports:     map[cluster.ReplicaID]*pb.WatchWritersResponse{},
@@ -59,12 +59,15 @@ func (d *detector) sealFailed(ctx context.Context, reported map[cluster.JournalI
 	var failures []cluster.Failure
 	d.inspect(func(detector *failure.Detector) {
 		failures = detector.ListFailures(reported)
+		if detector.HasOverdueOwner() {
+			d.sealer.majority.prepareCheck(ctx)
+		}
 		if detector.NeedsCommitLatency() {
 			d.commitProbe.isRequested.Notify()
 		}
 	})
 	if len(failures) > 0 {
-		d.beginSeals(ctx, failures)
+		d.sealer.beginSeals(ctx, failures)
 	}
 }
 

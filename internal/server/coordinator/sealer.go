@@ -16,16 +16,11 @@ const (
 	// A decision to seal is dropped unless the config store takes it, or the detector repeats it,
 	// in this time, because the node may have recovered.
 	beginSealTimeout = 2 * time.Second
-	// quorumTimeout leaves slow disks the time for a read of the config store, which can wait for several syncs.
-	quorumTimeout = 30 * time.Second
 	// A journal is marked if its replicas take directSealTimeout, so that the other coordinators seal it too.
 	directSealTimeout    = 250 * time.Millisecond
 	sealRetryDelay       = 50 * time.Millisecond
 	sealAttemptsPerError = 100
 )
-
-// beginSealsFunc is sealer.beginSeals.
-type beginSealsFunc func(ctx context.Context, failures []cluster.Failure)
 
 // sealer takes journals from Open to Sealed, directly or through the mark Sealing.
 type sealer struct {
@@ -33,6 +28,7 @@ type sealer struct {
 	store        configStore
 	groups       group.Client
 	proposals    *endProposals
+	majority     *majorityProbe
 	onDirectSeal func(cluster.JournalID) // It may be nil.
 	// directSeals maps the ID of each journal for which sealDirectly runs to the time.Time of the last decision to seal it.
 	directSeals sync.Map
@@ -92,9 +88,7 @@ func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure
 // waitForQuorum returns the failures that still hold once the config store answers.
 // Without a config store, no other node could take the ranges of one that recovers.
 func (s *sealer) waitForQuorum(ctx context.Context, failures []cluster.Failure) []cluster.Failure {
-	ctx, cancel := s.scheduler.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	if err := s.store.WaitForQuorum(ctx); err != nil {
+	if !s.majority.waitForMajority(ctx) {
 		return nil
 	}
 	return slices.DeleteFunc(failures, func(failure cluster.Failure) bool {

@@ -20,7 +20,7 @@ type slowConfigStore struct {
 	scheduler task.Scheduler
 }
 
-func (s slowConfigStore) WaitForQuorum(ctx context.Context) error {
+func (s slowConfigStore) WaitForMajority(ctx context.Context) error {
 	s.scheduler.Sleep(ctx, slowReadTime)
 	return ctx.Err()
 }
@@ -29,8 +29,9 @@ func TestSlowConfigStoreDropsOnlyTheSealOfANodeThatHasRecovered(t *testing.T) {
 	runTest(t, func(t taskT, c *testCluster) {
 		c.stopFirstCoordinator()
 		s := &sealer{
-			scheduler: c.scheduler, store: slowConfigStore{c.store, c.scheduler}, proposals: newEndProposals(c.scheduler),
-			groups: group.Client{Scheduler: c.scheduler, Network: c},
+			scheduler: c.scheduler, store: c.store, proposals: newEndProposals(c.scheduler),
+			majority: &majorityProbe{scheduler: c.scheduler, store: slowConfigStore{c.store, c.scheduler}},
+			groups:   group.Client{Scheduler: c.scheduler, Network: c},
 		}
 		s.beginSeals(t.Context(), []cluster.Failure{{Journal: 1}, {Journal: 2}})
 		for range 3 * slowReadTime / time.Second {
