@@ -135,7 +135,7 @@ linters:
             - github.com/phasordb/phasordb/internal/storage/angle
         output:
           list-mode: lax
-          files: ["${base-path}/internal/{publisher,rules}/**", "!$test"]
+          files: ["${base-path}/internal/{publisher,rules,selection}/**", "!$test"]
           deny: *project
           allow:
             - github.com/phasordb/phasordb/series
@@ -143,6 +143,7 @@ linters:
             - github.com/phasordb/phasordb/internal/formats
             - github.com/phasordb/phasordb/client$
             - github.com/phasordb/phasordb/internal/query/quantity
+            - github.com/phasordb/phasordb/internal/selection
             - github.com/phasordb/phasordb/internal/storage/angle
         process:
           list-mode: lax

@@ -35,6 +35,7 @@ type commands struct {
 	Collect   collectCommand   `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 	Publish   publishCommand   `cmd:"" group:"Client commands" help:"Send live or recorded streams as IEEE C37.118 data."`
 	Devices   devicesCommand   `cmd:"" group:"Client commands" help:"Print the health of the devices and their collectors."`
+	Rules     rulesCommand     `cmd:"" group:"Client commands" help:"Store derived streams, and raise alarms."`
 
 	Verify     verifyCommand     `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
 	Retention  retentionCommand  `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/tomlfile"
+	"github.com/phasordb/phasordb/internal/selection"
 )
 
 const (
@@ -32,9 +33,7 @@ type Output struct {
 	Wait string `toml:"wait"`
 	// ConfigFrame is 3 if the receivers use CFG-3, so that the configuration need not fit a CFG-2 frame.
 	ConfigFrame int `toml:"config_frame"`
-	// A selected stream has one of Prefixes, and all of Tags.
-	Prefixes []string          `toml:"prefixes"`
-	Tags     map[string]string `toml:"tags"`
+	selection.Selection
 
 	wait            time.Duration
 	allowedNetworks []netip.Prefix
@@ -81,7 +80,7 @@ func (o *Output) parseFields() (err error) {
 		return fmt.Errorf("rate=%d, expected 1 to %d frames each second", o.Rate, maxRate)
 	case o.ConfigFrame != 0 && o.ConfigFrame != 2 && o.ConfigFrame != 3:
 		return fmt.Errorf("config_frame=%d, expected 2 or 3", o.ConfigFrame)
-	case len(o.Prefixes)+len(o.Tags) == 0:
+	case o.IsEmpty():
 		return errors.New(`prefixes and tags are both missing; prefixes = [""] selects all streams`)
 	case addressError != nil:
 		return fmt.Errorf("listen=%q, expected HOST:PORT: %w", o.Listen, addressError)

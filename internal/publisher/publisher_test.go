@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -144,7 +145,8 @@ func TestSlowReceiverDelaysNoOther(t *testing.T) {
 }
 
 func TestListenerAnswersOnlyAllowedReceivers(t *testing.T) {
-	outputs := []Output{{IDCode: 1, Rate: 1, Prefixes: []string{""}}, {IDCode: 2, Rate: 1, Prefixes: []string{""}, Allow: []string{"127.0.0.2", "127.1.0.0/16"}}}
+	all := selection.Selection{Prefixes: []string{""}}
+	outputs := []Output{{IDCode: 1, Rate: 1, Selection: all}, {IDCode: 2, Rate: 1, Selection: all, Allow: []string{"127.0.0.2", "127.1.0.0/16"}}}
 	require.NoError(t, parseOutputs(outputs))
 	l, err := buildLayout(&outputs[0], buildFleet(1))
 	require.NoError(t, err)

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -27,16 +27,18 @@ type streamGroup struct {
 
 // selectStations returns the selected streams by station. replayed is nil for a live output.
 func selectStations(ctx context.Context, connection *client.Client, output *Output, replayed *series.Interval) ([]streamGroup, error) {
-	streams, err := findChannels(ctx, connection, output)
+	streams, unmatched, err := output.FindStreams(ctx, connection)
+	if err := cmp.Or(err, errors.Join(unmatched...)); err != nil {
+		return nil, err
+	}
+	if streams = slices.DeleteFunc(streams, func(stream series.Stream) bool { return stream.Tags["kind"] == "time_quality" }); len(streams) == 0 {
+		return nil, errors.New("the selection has only time qualities")
+	}
+	statuses, err := findStatusStreams(ctx, connection, streams)
 	if err != nil {
 		return nil, err
 	}
-	ids := series.ListIDs(streams)
-	statuses, err := connection.FindStatusStreams(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	activity, err := measureActivity(ctx, connection, ids, replayed)
+	activity, err := measureActivity(ctx, connection, series.ListIDs(streams), replayed)
 	if err != nil {
 		return nil, err
 	}
@@ -47,32 +49,23 @@ func selectStations(ctx context.Context, connection *client.Client, output *Outp
 	return groups, nil
 }
 
-// findChannels returns the selected streams that a station can have, in the order of their names.
-func findChannels(ctx context.Context, connection *client.Client, output *Output) ([]series.Stream, error) {
-	prefixes := output.Prefixes
-	if len(prefixes) == 0 {
-		prefixes = []string{""}
+// findStatusStreams returns nil for a stream without one. It refuses an ambiguous name, whose filler would be sent as valid.
+func findStatusStreams(ctx context.Context, connection *client.Client, streams []series.Stream) ([]*series.Stream, error) {
+	var quantities []*quantity.Quantity
+	for _, stream := range streams {
+		quantities = append(quantities, quantity.FromStream(stream))
 	}
-	selected := map[series.StreamID]series.Stream{}
-	for _, prefix := range prefixes {
-		streams, _, err := connection.FindStreams(ctx, series.StreamFilter{Prefix: prefix, Tags: output.Tags}, 0)
-		if err != nil {
+	if err := quantity.FindStatusStreams(ctx, connection.NewExecutor().Reader, quantities, false); err != nil {
+		return nil, err
+	}
+	statuses := make([]*series.Stream, len(streams))
+	for index, stored := range quantities {
+		if _, err := stored.ListStatusStreams(); err != nil {
 			return nil, err
 		}
-		if len(streams) == 0 {
-			return nil, series.Errorf(series.CodeNotFound, "no stream has the prefix %q and the tags %v", prefix, output.Tags)
-		}
-		for _, stream := range streams {
-			// The results of rules arrive later than their inputs, and have gaps, so they would get their station flagged.
-			if stream.Tags["kind"] != "time_quality" && stream.Tags["rule"] == output.Tags["rule"] {
-				selected[stream.ID] = stream
-			}
-		}
+		statuses[index] = stored.GetStatusStream()
 	}
-	if len(selected) == 0 {
-		return nil, errors.New("the selection has only time qualities and results of rules")
-	}
-	return slices.SortedFunc(maps.Values(selected), series.CompareStreams), nil
+	return statuses, nil
 }
 
 // measureActivity returns the end of each stream. In a replay, that is series.MinTime without a point in the interval, and otherwise 0.
@@ -108,28 +101,19 @@ func groupStreams(streams []series.Stream, statuses []*series.Stream) (groups []
 		if isStatus[stream.ID] || stream.Tags["kind"] == "status" {
 			status = &stream
 		}
-		key := getDirectory(stream)
+		key := selection.GetDevicePrefix(stream)
 		if status != nil {
 			key = status.Name
 		}
 		if _, exists := indexes[key]; !exists {
 			indexes[key] = len(groups)
-			groups = append(groups, streamGroup{status: status, directory: getDirectory(*cmp.Or(status, &stream))})
+			groups = append(groups, streamGroup{status: status, directory: selection.GetDevicePrefix(*cmp.Or(status, &stream))})
 		}
 		if group := &groups[indexes[key]]; status == nil || status.ID != stream.ID {
 			group.channels = append(group.channels, stream)
 		}
 	}
 	return groups
-}
-
-func getDirectory(stream series.Stream) string {
-	name := strings.TrimSuffix(stream.BaseName(), stream.Tags["unit"])
-	length := strings.LastIndex(name, "/") + 1
-	if index := strings.Index(name, series.KeySeparator); index >= 0 {
-		length = max(length, index+len(series.KeySeparator))
-	}
-	return name[:length]
 }
 
 // removeDiscontinuedChannels removes what a change of the device's configuration has left, which would be missing from every frame.

@@ -170,3 +170,63 @@ func BenchmarkPublish(b *testing.B) {
 		})
 	}
 }
+
+const fleetRules = `
+[[rule]]
+name = "low"
+for_each = { tags = { kind = "frequency" } }
+expression = '"{prefix}frequency"'
+below = 59.5
+for = "200ms"
+webhook = %q
+
+[[rule]]
+name = "power"
+for_each = { tags = { kind = "frequency" } }
+expression = 'real_power("{prefix}P0", "{prefix}P1")'
+store = "{prefix}power"
+`
+
+// BenchmarkRules runs an alarm and a derived stream for each device. A delay starts at the time of the sample.
+func BenchmarkRules(b *testing.B) {
+	for _, rate := range []int64{30, 60, 120} {
+		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
+			f, hook := startFleet(b, rate), startWebhook(b)
+			rules := f.startMeasuredCommand(b, "rules", writeFile(b, fmt.Sprintf(fleetRules, hook.URL)))
+			rules.waitForLog(b, "evaluating alarms")
+			time.Sleep(warmUpDuration)
+			start := time.Now()
+			rules.measureUsage(b)
+			end := time.Now()
+			time.Sleep(warmUpDuration)
+			var delays []time.Duration
+			for _, event := range hook.listEvents() {
+				if event.Time.After(start) && event.Time.Before(end) {
+					delays = append(delays, event.receivedAt.Sub(event.Time))
+				}
+			}
+			require.InDelta(b, 2*20*end.Sub(start).Seconds(), len(delays), 4, "20 alarms are raised and cleared each second")
+			reportDelays(b, delays, "alarm")
+			var ids []series.StreamID
+			for device := range fleetDeviceCount {
+				ids = append(ids, series.IDFromName(getFleetPrefix(device)+"power"))
+			}
+			now := time.Now()
+			points, err := f.connection.Latest(b.Context(), ids)
+			require.NoError(b, err)
+			delays = nil
+			for _, point := range points {
+				delays = append(delays, now.Sub(time.Unix(0, point.Time)))
+			}
+			reportDelays(b, delays, "derived")
+			for device := 0; device < fleetDeviceCount; device += 50 {
+				expected, err := f.queryQuantity(b, fmt.Sprintf(`real_power("%sP0", "%[1]sP1")`, getFleetPrefix(device)), 0)
+				require.NoError(b, err)
+				actual, err := f.connection.Raw(b.Context(), ids[device], series.Interval{End: end.UnixNano()})
+				require.NoError(b, err)
+				count, _ := slices.BinarySearch(expected.Times, end.UnixNano())
+				require.True(b, slices.Equal(expected.Values[:count], actual.Values), "device %d has %d points, expected %d", device, len(actual.Values), count)
+			}
+		})
+	}
+}

@@ -31,6 +31,9 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestOutputs(t *testing.T) {
 	f := startFixture(t, localcluster.Config{NodeCount: 3})
 	t.Run("replay", f.testReplay)
+	t.Run("derived", f.testDerivedStreams)
+	t.Run("alarms", f.testAlarms)
+	t.Run("refusals", f.testRefusedRules)
 	t.Run("live", f.testLive)
 }
 

@@ -1,0 +1,266 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	alarmInterval = 100 * time.Millisecond
+	// An alarm ignores samples that are older than maxSampleAge, and those more than maxSampleLead
+	// ahead of this machine's clock, after which it would ignore all correct ones.
+	maxSampleAge  = 10 * time.Minute
+	maxSampleLead = 10 * time.Second
+	// An evaluation starts up to lookback before a change, because it can see a status word before the subscription has reported it.
+	lookback = time.Second
+)
+
+// alarmRunner evaluates the alarms of a plan.
+//
+// Invariant: a state is published or saved only together with, or after, the events that have led to it.
+type alarmRunner struct {
+	*Engine
+	instances []*instance
+	outboxes  map[*Rule][]*outbox
+	// saveMutex keeps a checkpoint from replacing a newer state. It precedes mutex.
+	saveMutex sync.Mutex
+
+	mutex    sync.Mutex
+	progress []alarmProgress
+}
+
+type alarmProgress struct {
+	state, savedState alarmState
+	changed           intervalSet
+	isRunning         bool
+}
+
+func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
+	writer := e.connection.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	r := &alarmRunner{Engine: e, instances: instances, outboxes: map[*Rule][]*outbox{}}
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range e.rules {
+		if rule := &e.rules[index]; rule.isAlarm() {
+			r.outboxes[rule] = listOutboxes(rule, e.connection, writer)
+			for _, started := range r.outboxes[rule] {
+				group.Go(func() error { return started.deliverEvents(ctx, e.state, e.logger) })
+			}
+		}
+	}
+	if len(instances) > 0 {
+		group.Go(func() error { return r.followInputs(ctx) })
+	}
+	return group.Wait()
+}
+
+// followInputs needs no cursor, because each alarm continues after its last sample.
+func (r *alarmRunner) followInputs(ctx context.Context) error {
+	watched, ids := listWatchers(r.instances)
+	subscription, err := r.connection.Subscribe(ctx, client.SubscribeOptions{IDs: ids})
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	if err := r.loadStates(ctx); err != nil {
+		return err
+	}
+	r.logger.Info("evaluating alarms", "count", len(r.instances))
+	ctx, fail := context.WithCancelCause(ctx)
+	nodeLanes := &lanes{connection: r.connection}
+	var group sync.WaitGroup
+	group.Go(func() {
+		task.System.Repeat(ctx, alarmInterval, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			nodeLanes.startBatches(r.instances, r.takeJob, func(jobs []job) { r.runBatch(ctx, jobs, fail) })
+		})
+		nodeLanes.group.Wait()
+	})
+	group.Go(func() {
+		task.System.Repeat(ctx, checkpointInterval, func() {
+			if err := r.saveStates(); err != nil {
+				fail(err)
+			}
+		})
+	})
+	fail(r.consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		watched.dispatchChanges(r.instances, batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
+	}))
+	group.Wait()
+	if err := r.saveStates(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// loadStates starts a new alarm now. If its stream shows that it is raised, only the local state was lost.
+func (r *alarmRunner) loadStates(ctx context.Context) error {
+	r.progress = make([]alarmProgress, len(r.instances))
+	var newIndexes []int
+	var newIDs []series.StreamID
+	now := time.Now().UnixNano()
+	for index, alarm := range r.instances {
+		progress := &r.progress[index]
+		if err := r.state.loadRecord(alarm.output.ID.String(), &progress.savedState); err != nil {
+			return err
+		}
+		if progress.state = progress.savedState; progress.state.SampleTime == 0 {
+			progress.state.SampleTime = now
+			newIndexes, newIDs = append(newIndexes, index), append(newIDs, alarm.output.ID)
+		}
+		progress.changed.add(series.Interval{Start: progress.state.SampleTime, End: now + int64(time.Second)})
+	}
+	points, err := r.connection.Latest(ctx, newIDs)
+	if err != nil {
+		return err
+	}
+	for offset, point := range points {
+		r.progress[newIndexes[offset]].state.IsRaised = point != nil && point.Value == 1
+	}
+	return r.saveStates()
+}
+
+func (r *alarmRunner) saveStates() error {
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	records := map[string]any{}
+	r.mutex.Lock()
+	for index := range r.progress {
+		if progress := &r.progress[index]; progress.state != progress.savedState {
+			records[r.instances[index].output.ID.String()], progress.savedState = progress.state, progress.state
+		}
+	}
+	r.mutex.Unlock()
+	return r.state.save(records, nil)
+}
+
+// takeJob returns the earliest changed interval that follows the last sample. It requires the mutex.
+func (r *alarmRunner) takeJob(index int) (_ series.Interval, exists bool) {
+	progress := &r.progress[index]
+	if len(progress.changed) == 0 || progress.isRunning {
+		return series.Interval{}, false
+	}
+	now := time.Now()
+	relevant := series.Interval{Start: max(progress.state.SampleTime+1, now.Add(-maxSampleAge).UnixNano()), End: now.Add(maxSampleLead).UnixNano()}
+	for len(progress.changed) > 0 {
+		first := intersectIntervals(progress.changed[0], relevant)
+		if first.Start >= first.End {
+			progress.changed = slices.Delete(progress.changed, 0, 1)
+			continue
+		}
+		taken := series.Interval{Start: max(relevant.Start, first.Start-int64(lookback))}
+		if taken.End = min(first.End, taken.Start+int64(maxJobSpan)); taken.End == first.End {
+			progress.changed = slices.Delete(progress.changed, 0, 1)
+		} else {
+			progress.changed[0].Start = taken.End
+		}
+		progress.isRunning = true
+		return taken, true
+	}
+	return series.Interval{}, false
+}
+
+func (r *alarmRunner) runBatch(ctx context.Context, jobs []job, fail func(error)) {
+	for _, group := range groupJobs(jobs) {
+		cache, readError := readPoints(ctx, r.connection, group)
+		if readError != nil {
+			r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
+			task.System.Sleep(ctx, minRetryDelay)
+		} else if err := r.evaluateGroup(ctx, cache, group); err != nil {
+			fail(err)
+		}
+		r.mutex.Lock()
+		for _, ended := range group {
+			if r.progress[ended.index].isRunning = false; readError != nil {
+				r.progress[ended.index].changed.add(ended.interval)
+			}
+		}
+		r.mutex.Unlock()
+	}
+}
+
+// evaluateGroup returns only a failure of the state. Only the job of an alarm changes its state, so that is read without the mutex.
+func (r *alarmRunner) evaluateGroup(ctx context.Context, cache pointCache, jobs []job) error {
+	states, records, events := make([]alarmState, len(jobs)), map[string]any{}, map[string][]event{}
+	var filled []*outbox
+	for offset, current := range jobs {
+		alarm := current.instance
+		samples, err := alarm.evaluate(ctx, cache, current.interval)
+		if err != nil {
+			r.reportFailure(ctx, "an alarm has no samples", err)
+		}
+		var transitions []transition
+		samples = selectPoints(samples, alarm.checkStatusWords(cache, samples.Times))
+		states[offset], transitions = r.progress[current.index].state.applySamples(alarm.rule, samples, listFlaggedTimes(alarm, cache, current.interval))
+		for _, change := range transitions {
+			records[alarm.output.ID.String()] = states[offset]
+			for _, target := range r.outboxes[alarm.rule] {
+				events[target.queue], filled = append(events[target.queue], newEvent(alarm, change)), append(filled, target)
+			}
+		}
+	}
+	if len(records) > 0 {
+		r.saveMutex.Lock()
+		defer r.saveMutex.Unlock()
+		if err := r.state.save(records, events); err != nil {
+			return err
+		}
+	}
+	for _, target := range filled {
+		target.hasEvents.Notify()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for offset, current := range jobs {
+		r.progress[current.index].state = states[offset]
+	}
+	return nil
+}
+
+// selectPoints keeps the points for which isKept is set. It modifies points.
+func selectPoints(points series.Points, isKept []bool) series.Points {
+	kept := series.Points{Times: points.Times[:0], Values: points.Values[:0]}
+	for index, pointTime := range points.Times {
+		if isKept[index] {
+			kept.Times, kept.Values = append(kept.Times, pointTime), append(kept.Values, points.Values[index])
+		}
+	}
+	return kept
+}
+
+func listFlaggedTimes(alarm *instance, cache pointCache, interval series.Interval) (times []int64) {
+	for _, id := range alarm.statusIDs {
+		words := cache.getPoints(id, interval)
+		for index, word := range words.Values {
+			if word != 0 && series.IsFlagged(word, series.BadStatusMask) {
+				times = append(times, words.Times[index])
+			}
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+func newEvent(alarm *instance, change transition) event {
+	state := clearedState
+	if change.isRaised {
+		state = raisedState
+	}
+	return event{
+		ID: fmt.Sprintf("%s-%d-%s", alarm.output.ID, change.Time, state), Rule: alarm.rule.Name, Stream: alarm.output.Name, State: state,
+		Time: time.Unix(0, change.Time).UTC(), Value: textformat.AppendJSONFloat(nil, change.Value), Tags: alarm.output.Tags,
+	}
+}

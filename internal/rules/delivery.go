@@ -1,0 +1,139 @@
+package rules
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxDeliveredEvents = 1000
+	webhookTimeout     = 10 * time.Second
+	minRetryDelay      = 100 * time.Millisecond
+	maxRetryDelay      = 5 * time.Second
+)
+
+// A redirect would turn the POST into a GET, whose success would drop the events.
+var webhookClient = &http.Client{Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// event is a change of the state of an alarm, as the webhook receives it.
+type event struct {
+	// ID is the same in each repetition of the event.
+	ID     string `json:"id"`
+	Rule   string `json:"rule"`
+	Stream string `json:"stream"`
+	// State is raisedState or clearedState.
+	State string    `json:"state"`
+	Time  time.Time `json:"time"`
+	// Value is a number, or a string if it is infinite.
+	Value json.RawMessage   `json:"value"`
+	Tags  map[string]string `json:"tags"`
+}
+
+const (
+	raisedState  = "raised"
+	clearedState = "cleared"
+)
+
+// outbox delivers the events of one durable queue in order, and at least once.
+type outbox struct {
+	queue     string
+	deliver   func(context.Context, []event) error
+	hasEvents task.Signal
+}
+
+// listOutboxes returns one for the streams of the alarms of rule, and one for its webhook, so that neither waits for the other.
+func listOutboxes(rule *Rule, connection *client.Client, writer *client.Writer) []*outbox {
+	outboxes := []*outbox{{"store/" + rule.Name, func(ctx context.Context, events []event) error {
+		return storeEvents(ctx, connection, writer, events)
+	}, task.NewSignal()}}
+	if rule.Webhook != "" {
+		outboxes = append(outboxes, &outbox{"webhook/" + rule.Name, func(ctx context.Context, events []event) error {
+			return postEvents(ctx, rule.Webhook, events)
+		}, task.NewSignal()})
+	}
+	return outboxes
+}
+
+// deliverEvents runs until ctx ends, or until the state fails.
+func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.Logger) error {
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	for delay := minRetryDelay; ctx.Err() == nil; {
+		events, err := state.peekEvents(o.queue, maxDeliveredEvents)
+		if err != nil {
+			return err
+		}
+		if len(events) == 0 {
+			task.System.Wait(ctx, o.hasEvents)
+			continue
+		}
+		if err := o.deliver(ctx, events); err != nil {
+			if task.System.Sleep(ctx, delay) {
+				failureLog.Do(func() {
+					logger.Error("alarms wait for a retry", "queue", o.queue, "oldest", events[0].Time, "error", err)
+				})
+			}
+			delay = min(2*delay, maxRetryDelay)
+			continue
+		}
+		if err := state.removeEvents(o.queue, len(events)); err != nil {
+			return err
+		}
+		delay = minRetryDelay
+	}
+	return nil
+}
+
+func storeEvents(ctx context.Context, connection *client.Client, writer *client.Writer, events []event) error {
+	var runs []client.Run
+	for _, stored := range events {
+		run := client.Run{Stream: connection.ResolveName(stored.Stream), Points: series.Points{Times: []int64{stored.Time.UnixNano()}, Values: []float64{0}}}
+		if run.Stream.Tags = stored.Tags; stored.State == raisedState {
+			run.Points.Values[0] = 1
+		}
+		runs = append(runs, run)
+	}
+	ack, err := writer.Write(ctx, runs...)
+	if err != nil {
+		return err
+	}
+	return ack.Wait(ctx)
+}
+
+// postEvents returns errors without address, which can contain a secret.
+func postEvents(ctx context.Context, address string, events []event) error {
+	body, err := json.Marshal(map[string][]event{"alarms": events})
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := webhookClient.Do(request)
+	if failure, hasAddress := errors.AsType[*url.Error](err); hasAddress {
+		return failure.Err
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // This only lets the next request use the connection.
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the webhook has answered with status %d, expected 2xx", response.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,358 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/selection"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	derivedInterval = 250 * time.Millisecond
+	// A sample whose time is within statusTimeout of the clock waits for its status word, so that filler is not stored and then deleted.
+	statusTimeout = 5 * time.Second
+	// A job of the backlog reads about backlogPointCount points of each stream.
+	backlogWorkerCount = 16
+	backlogPointCount  = 32 << 10
+)
+
+// derivedRunner keeps each derived stream of a plan equal to its expression. A job reads the inputs and the output, and writes the difference.
+//
+// Invariant: wherever a stream differs from its expression, it has a pending interval, or the subscription has a change after cursor.
+type derivedRunner struct {
+	*Engine
+	instances []*instance
+	writer    *client.Writer
+
+	mutex    sync.Mutex
+	progress []derivedProgress
+	cursor   string
+	// nextBacklogIndex gives the instances turns.
+	nextBacklogIndex int
+}
+
+// derivedProgress has the pending intervals of an instance.
+type derivedProgress struct {
+	// A lane takes the newest part of changed, and moves the rest to backlog. deferred moves there after statusTimeout.
+	changed, backlog, deferred intervalSet
+	// liveJob and backlogJob are empty unless that job is running.
+	liveJob, backlogJob series.Interval
+	// overlapped covers the live jobs that have run during the backlog job. The order of their writes is unknown.
+	overlapped intervalSet
+	// evaluationMutex guards the buffers of the quantity.
+	evaluationMutex sync.Mutex
+}
+
+func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) error {
+	r := &derivedRunner{Engine: e, instances: instances, progress: make([]derivedProgress, len(instances)), writer: e.connection.NewWriter(client.WriterOptions{})}
+	defer r.writer.Close()
+	var saved derivedCheckpoint
+	if err := e.state.loadRecord(derivedKey, &saved); err != nil {
+		return err
+	}
+	if err := r.emptyOrphans(ctx, saved); err != nil {
+		return err
+	}
+	if len(instances) == 0 {
+		return r.saveCheckpoint()
+	}
+	watched, ids := listWatchers(instances)
+	subscription, err := e.connection.Subscribe(ctx, client.SubscribeOptions{IDs: ids, Cursor: saved.Cursor})
+	if err == nil {
+		defer subscription.Close()
+		r.cursor = subscription.StartCursor()
+		if err = r.restoreProgress(ctx, saved); err == nil {
+			err = r.followInputs(ctx, subscription, watched)
+		}
+	}
+	if saved.Cursor != "" && (series.HasCode(err, series.CodeNotFound) || series.HasCode(err, series.CodeInvalid)) {
+		saved.Cursor = "" // It has expired, or belongs to another cluster. The next run compares everything.
+		return cmp.Or(e.state.save(map[string]any{derivedKey: saved}, nil), err)
+	}
+	return err
+}
+
+// emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.
+func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoint) error {
+	orphans := maps.Clone(saved.Streams)
+	for _, planned := range r.instances {
+		delete(orphans, planned.output.ID)
+	}
+	var ids []series.StreamID
+	for id, record := range orphans {
+		ids = append(append(ids, id), record.InputIDs...)
+	}
+	known := newCatalog(r.connection)
+	if _, err := known.Describe(ctx, ids); err != nil {
+		return err
+	}
+	for previousCount := -1; len(orphans) != previousCount; {
+		previousCount = len(orphans)
+		for id, record := range orphans {
+			output := known.streams[id]
+			if output == nil || !slices.ContainsFunc(record.InputIDs, func(input series.StreamID) bool { return known.streams[input] == nil }) ||
+				!slices.ContainsFunc(r.rules, func(rule Rule) bool { return rule.Name == output.Tags[selection.RuleTag] }) {
+				continue
+			}
+			if _, err := r.writer.DeleteInterval(ctx, *output, series.AllTime); err != nil {
+				return err
+			}
+			known.streams[id] = nil
+			delete(orphans, id)
+		}
+	}
+	return r.writer.Flush(ctx)
+}
+
+// restoreProgress makes all points of an instance pending unless saved applies to it. Unless its rule has changed,
+// that excludes the points before its inputs, which may have expired there and cannot be computed again.
+func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckpoint) error {
+	var ids []series.StreamID
+	var owners []int
+	for index, planned := range r.instances {
+		switch record, isSaved := saved.Streams[planned.output.ID]; {
+		case isSaved && record.Definition != planned.definition:
+			r.progress[index].backlog.add(series.AllTime)
+		case isSaved && record.Fingerprint == planned.fingerprint && saved.Cursor != "":
+			r.progress[index].backlog.add(record.Pending...)
+		default:
+			r.progress[index].backlog.add(record.Pending...)
+			ids, owners = append(ids, planned.inputIDs...), append(owners, slices.Repeat([]int{index}, len(planned.inputIDs))...)
+		}
+	}
+	points, err := r.connection.Earliest(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for offset, point := range points {
+		if point != nil {
+			r.progress[owners[offset]].backlog.add(series.Interval{Start: max(point.Time, r.instances[owners[offset]].rule.start), End: series.EndOfTime})
+		}
+	}
+	return r.saveCheckpoint()
+}
+
+func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.Subscription, watched watchers) error {
+	r.logger.Info("computing derived streams", "count", len(r.instances))
+	ctx, fail := context.WithCancelCause(ctx)
+	nodeLanes := &lanes{connection: r.connection}
+	var group sync.WaitGroup
+	group.Go(func() {
+		task.System.Repeat(ctx, derivedInterval, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			nodeLanes.startBatches(r.instances, r.takeLiveJob, func(jobs []job) { r.runLiveBatch(ctx, jobs) })
+		})
+		nodeLanes.group.Wait()
+	})
+	for range backlogWorkerCount {
+		group.Go(func() {
+			task.System.Repeat(ctx, derivedInterval, func() {
+				for ctx.Err() == nil && r.runBacklogJob(ctx) {
+				}
+			})
+		})
+	}
+	group.Go(func() { task.System.Repeat(ctx, statusTimeout, r.resumeDeferred) })
+	group.Go(func() {
+		task.System.Repeat(ctx, checkpointInterval, func() {
+			if err := r.saveCheckpoint(); err != nil {
+				fail(err)
+			}
+		})
+	})
+	fail(r.consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		watched.dispatchChanges(r.instances, batch.Changes, func(index int, interval series.Interval) {
+			r.progress[index].changed.add(intersectIntervals(interval, series.Interval{Start: r.instances[index].rule.start, End: series.EndOfTime}))
+		})
+		r.cursor = batch.Cursor
+	}))
+	group.Wait()
+	return cmp.Or(r.saveCheckpoint(), context.Cause(ctx))
+}
+
+func (r *derivedRunner) saveCheckpoint() error {
+	r.mutex.Lock()
+	checkpoint := derivedCheckpoint{Cursor: r.cursor, Streams: map[series.StreamID]derivedRecord{}}
+	for index, planned := range r.instances {
+		progress, record := &r.progress[index], derivedRecord{Definition: planned.definition, Fingerprint: planned.fingerprint, InputIDs: planned.inputIDs}
+		record.Pending.add(slices.Concat(progress.changed, progress.backlog, progress.deferred, intervalSet{progress.liveJob, progress.backlogJob})...)
+		checkpoint.Streams[planned.output.ID] = record
+	}
+	r.mutex.Unlock()
+	return r.state.save(map[string]any{derivedKey: checkpoint}, nil)
+}
+
+func (r *derivedRunner) resumeDeferred() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range r.progress {
+		r.progress[index].backlog.add(r.progress[index].deferred...)
+		r.progress[index].deferred = nil
+	}
+}
+
+// takeLiveJob requires the mutex.
+func (r *derivedRunner) takeLiveJob(index int) (_ series.Interval, exists bool) {
+	progress := &r.progress[index]
+	if len(progress.changed) == 0 || progress.liveJob != (series.Interval{}) {
+		return series.Interval{}, false
+	}
+	// The newest short interval is the live data, even during the deletion of a long one.
+	for _, interval := range slices.Backward(progress.changed) {
+		if progress.liveJob == (series.Interval{}) && measureInterval(interval) <= uint64(maxJobSpan) {
+			progress.liveJob, exists = interval, true
+		} else {
+			progress.backlog.add(interval)
+		}
+	}
+	if progress.changed = progress.changed[:0]; progress.backlogJob != (series.Interval{}) {
+		progress.overlapped.add(progress.liveJob)
+	}
+	return progress.liveJob, exists
+}
+
+func (r *derivedRunner) runLiveBatch(ctx context.Context, jobs []job) {
+	var pending sync.WaitGroup
+	defer pending.Wait()
+	for _, group := range groupJobs(jobs) {
+		cache, err := readPoints(ctx, r.connection, group)
+		finish := r.writeDifferences(ctx, cache, group, err)
+		pending.Go(func() {
+			unfinished := finish()
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			for offset, ended := range group {
+				progress := &r.progress[ended.index]
+				if progress.liveJob = (series.Interval{}); progress.backlogJob == (series.Interval{}) {
+					progress.deferred.remove(ended.interval)
+				}
+				progress.deferred.add(unfinished[offset])
+			}
+		})
+	}
+}
+
+// runBacklogJob returns false if there is none.
+func (r *derivedRunner) runBacklogJob(ctx context.Context) bool {
+	taken, exists := r.takeBacklogJob()
+	if !exists {
+		return false
+	}
+	cache, covered, err := readLimitedPoints(ctx, r.connection, taken, backlogPointCount)
+	unfinished := r.writeDifferences(ctx, cache, []job{{taken.index, taken.instance, covered}}, err)()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	progress := &r.progress[taken.index]
+	progress.backlog.add(series.Interval{Start: covered.End, End: taken.interval.End})
+	progress.deferred.add(unfinished[0])
+	for _, interval := range progress.overlapped {
+		progress.deferred.add(intersectIntervals(interval, covered))
+	}
+	progress.backlogJob, progress.overlapped = series.Interval{}, nil
+	return true
+}
+
+func (r *derivedRunner) takeBacklogJob() (_ job, exists bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for range r.progress {
+		index := r.nextBacklogIndex
+		r.nextBacklogIndex = (index + 1) % len(r.progress)
+		if progress := &r.progress[index]; len(progress.backlog) > 0 && progress.backlogJob == (series.Interval{}) {
+			last := len(progress.backlog) - 1
+			progress.backlogJob, progress.backlog = progress.backlog[last], progress.backlog[:last]
+			progress.overlapped.add(progress.liveJob)
+			return job{index, r.instances[index], progress.backlogJob}, true
+		}
+	}
+	return job{}, false
+}
+
+// writeDifferences starts the mutations that jobs need, unless readError is set.
+// finish waits for them, and returns the interval that each job must repeat later, which can be empty.
+func (r *derivedRunner) writeDifferences(ctx context.Context, cache pointCache, jobs []job, readError error) (finish func() []series.Interval) {
+	unfinished, deletions, failures := make([]series.Interval, len(jobs)), make([]*client.Ack, len(jobs)), make([]error, len(jobs))
+	var runs []client.Run
+	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
+		current := jobs[offset]
+		var expected series.Points
+		expected, unfinished[offset] = r.computeExpected(ctx, cache, current)
+		deleted, written := comparePoints(cache.getPoints(current.instance.output.ID, current.interval), expected)
+		if deleted.Start < deleted.End {
+			deletions[offset], failures[offset] = r.writer.DeleteInterval(ctx, current.instance.output, deleted)
+		}
+		if len(written.Times) > 0 {
+			runs = append(runs, client.Run{Stream: current.instance.output, Points: written})
+		}
+	}
+	write, groupError := (*client.Ack)(nil), cmp.Or(readError, ctx.Err())
+	if len(runs) > 0 && groupError == nil {
+		write, groupError = r.writer.Write(ctx, runs...)
+	}
+	return func() []series.Interval {
+		if write != nil {
+			groupError = write.Wait(ctx)
+		}
+		for offset, deletion := range deletions {
+			if deletion != nil {
+				failures[offset] = deletion.Wait(ctx)
+			}
+			if err := cmp.Or(groupError, failures[offset]); err != nil {
+				r.reportFailure(ctx, "a derived stream waits for a retry", err)
+				unfinished[offset] = jobs[offset].interval
+			}
+		}
+		return unfinished
+	}
+}
+
+// computeExpected returns the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
+func (r *derivedRunner) computeExpected(ctx context.Context, cache pointCache, current job) (expected series.Points, withheld series.Interval) {
+	progress := &r.progress[current.index]
+	progress.evaluationMutex.Lock()
+	defer progress.evaluationMutex.Unlock()
+	expected, err := current.instance.evaluate(ctx, cache, intersectIntervals(current.interval, series.Interval{Start: current.instance.rule.start, End: series.EndOfTime}))
+	if err != nil {
+		r.reportFailure(ctx, "a derived stream has no samples", err)
+	}
+	now := time.Now().UnixNano()
+	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.instance.checkStatusWords(cache, expected.Times)
+	withheld = series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	for index, pointTime := range expected.Times {
+		if isKept[index] = isKept[index] || pointTime < recent.Start || pointTime >= recent.End; !isKept[index] {
+			withheld = uniteIntervals(withheld, series.Interval{Start: pointTime, End: pointTime + 1})
+		}
+	}
+	return selectPoints(expected, isKept), withheld
+}
+
+// comparePoints returns one deletion, which is inverted if none is needed, and a later write that turn actual into expected.
+func comparePoints(actual, expected series.Points) (deleted series.Interval, written series.Points) {
+	deleted = series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	isWritten, next := slices.Repeat([]bool{true}, len(expected.Times)), 0
+	for index, actualTime := range actual.Times {
+		for next < len(expected.Times) && expected.Times[next] < actualTime {
+			next++
+		}
+		if next < len(expected.Times) && expected.Times[next] == actualTime {
+			isWritten[next] = math.Float64bits(actual.Values[index]) != math.Float64bits(expected.Values[next])
+		} else {
+			deleted = uniteIntervals(deleted, series.Interval{Start: actualTime, End: actualTime + 1})
+		}
+	}
+	for index, expectedTime := range expected.Times {
+		isWritten[index] = isWritten[index] || expectedTime >= deleted.Start && expectedTime < deleted.End
+	}
+	return deleted, selectPoints(expected, isWritten)
+}

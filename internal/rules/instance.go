@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"context"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/series"
+)
+
+// instance is a rule with its placeholders replaced, and the stream that it writes.
+type instance struct {
+	rule       *Rule
+	expression string
+	output     series.Stream
+	// referencedIDs has each stream that a name in expression can mean.
+	referencedIDs []series.StreamID
+
+	// The other fields are set if the expression has compiled.
+	quantity *quantity.Quantity
+	// inputIDs has the streams of the expression. statusIDs has their status streams, and those of the inputs of a derived input.
+	inputIDs, statusIDs []series.StreamID
+	// readIDs has the streams that an evaluation needs: those, and the output of a derived stream.
+	readIDs []series.StreamID
+	// definition changes with the rule's expression, tolerance and start, and fingerprint also with the streams and their relevant tags.
+	definition, fingerprint uint64
+}
+
+// addMargins returns the times of the samples that can affect the result in interval, or the reverse.
+func (i *instance) addMargins(interval series.Interval) series.Interval {
+	return widenInterval(interval, 3*i.rule.tolerance)
+}
+
+// evaluate returns what a query of the expression in interval would, if the stored points were those of cache.
+// Its error means that the inputs have no time in common. It is not safe for concurrent use.
+func (i *instance) evaluate(ctx context.Context, cache pointCache, interval series.Interval) (result series.Points, _ error) {
+	reader := quantity.Reader{Source: cache, StatusMask: series.BadStatusMask, Tolerance: i.rule.tolerance}
+	for points, err := range reader.ScanPoints(ctx, i.quantity, i.addMargins(interval)) {
+		if err != nil {
+			return series.Points{}, err
+		}
+		points = slicePoints(points, interval)
+		result.Times, result.Values = append(result.Times, points.Times...), append(result.Values, points.Values...)
+	}
+	return result, nil
+}
+
+// checkStatusWords reports for each of times, which are in order, whether every status stream has a word there that flags nothing.
+func (i *instance) checkStatusWords(cache pointCache, times []int64) []bool {
+	isConfirmed := slices.Repeat([]bool{true}, len(times))
+	for _, id := range i.statusIDs {
+		words, next := cache.points[id], 0
+		for row, rowTime := range times {
+			paired := widenInterval(series.Interval{Start: rowTime, End: rowTime + 1}, i.rule.tolerance)
+			for next < len(words.Times) && words.Times[next] < paired.Start {
+				next++
+			}
+			isConfirmed[row] = isConfirmed[row] && next < len(words.Times) && words.Times[next] < paired.End &&
+				!series.IsFlagged(words.Values[next], series.BadStatusMask)
+		}
+	}
+	return isConfirmed
+}

@@ -1,0 +1,144 @@
+package rules
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+func loadText(t *testing.T, text string) ([]Rule, error) {
+	path := filepath.Join(t.TempDir(), "rules.toml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return LoadRules(path)
+}
+
+func TestInvalidRules(t *testing.T) {
+	const start = "[[rule]]\nname = 'r'\nexpression = '\"a\"'\n"
+	for text, expected := range map[string]string{
+		"":                                      "no [[rule]]",
+		start:                                   "exactly one of store, below and above",
+		start + "below = 1\nabove = 2":          "exactly one of",
+		start + "store = 'b'\nfor = '1s'":       "store excludes",
+		start + "store = 'b'\nstart = 'now-1d'": "a fixed time",
+		start + "store = '{prefix}b'":           "neither without it",
+		start + "store = 'b'\nfor_each = {}":    "neither prefixes nor tags",
+		start + "below = 1\nfor_each = { prefixes = [''] }":  "must both have",
+		start + "below = 1\nclear = 0.5":                     "clear=0.5",
+		start + "below = nan":                                "finite",
+		start + "below = 'low'":                              "4| below",
+		start + "below = 1\nfor = 'long'":                    `for="long"`,
+		start + "below = 1\ntolerance = '1s'":                `tolerance="1s"`,
+		start + "below = 1\nwebhook = 'ftp://host'":          "webhook is not",
+		start + "below = 1\n" + start + "below = 2":          "rule 2 (name=\"r\"): an earlier rule",
+		"[[rule]]\nname = 'r'\nexpression = 'unwrap(\"a\")'": "unwrap",
+	} {
+		_, err := loadText(t, text)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestStreamNameStaysTextInExpression(t *testing.T) {
+	rules, err := loadText(t, "[[rule]]\nname = 'r'\nexpression = '\"{stream}\" - \"{prefix}unwrapped\"'\nabove = 1\nfor_each = { prefixes = [''] }")
+	require.NoError(t, err)
+	output, expression, _ := rules[0].expandTemplates(series.Named(`a" + "{stream}::b`))
+	assert.Equal(t, `a" + "{stream}::b/alarms/r`, output)
+	assert.Equal(t, `"a\" + \"{stream}::b" - "a\" + \"{stream}::unwrapped"`, expression)
+}
+
+func TestAlarmState(t *testing.T) {
+	const flagged, absent = -1, -2
+	rule := &Rule{Below: new(5.0), Clear: new(7.0), delay: 2 * time.Second}
+	for name, test := range map[string]struct {
+		values   []float64 // One each second.
+		expected string
+	}{
+		"hysteresis":         {[]float64{4, 4, 4, 6, 4, 4, 4, 7}, "[3 8]"},
+		"too short":          {[]float64{4, 4, 5, 4, 4}, "[]"},
+		"flag interrupts":    {[]float64{4, flagged, 4, 4, 4}, "[5]"},
+		"NaN interrupts":     {[]float64{4, math.NaN(), 4, 4, 4}, "[5]"},
+		"flag clears no one": {[]float64{4, 4, 4, flagged, math.NaN(), 9}, "[3 6]"},
+		"lost frame":         {[]float64{4, absent, 4}, "[3]"},
+		"gap":                {slices.Concat([]float64{4}, slices.Repeat([]float64{absent}, 10), []float64{4, 4, 4}), "[14]"},
+	} {
+		for _, batchSize := range []int{1, 2, 100} {
+			var state alarmState
+			actual, sampleTime := []int64{}, int64(0)
+			for batch := range slices.Chunk(test.values, batchSize) {
+				var samples series.Points
+				var flaggedTimes []int64
+				for _, value := range batch {
+					if sampleTime += 1e9; value == flagged {
+						flaggedTimes = append(flaggedTimes, sampleTime)
+					} else if value != absent {
+						samples.Times, samples.Values = append(samples.Times, sampleTime), append(samples.Values, value)
+					}
+				}
+				var transitions []transition
+				state, transitions = state.applySamples(rule, samples, flaggedTimes)
+				for _, change := range transitions {
+					actual = append(actual, change.Time/1e9)
+				}
+			}
+			assert.Equal(t, test.expected, fmt.Sprint(actual), "%s in batches of %d", name, batchSize)
+		}
+	}
+}
+
+func TestIntervalSetCoversWhatWasAdded(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var set intervalSet
+	var isPending [1000]bool
+	for range 2000 {
+		start := random.Int64N(990)
+		end, isAdded := start+1+random.Int64N(5), random.IntN(3) > 0
+		if interval := (series.Interval{Start: start * 1e9, End: end * 1e9}); isAdded {
+			set.add(interval)
+		} else {
+			set.remove(interval)
+		}
+		for second := start; second < end; second++ {
+			isPending[second] = isAdded
+		}
+		isCovered := make([]bool, len(isPending))
+		for index, element := range set {
+			require.True(t, index == 0 || set[index-1].End < element.Start)
+			for second := element.Start / 1e9; second < element.End/1e9; second++ {
+				isCovered[second] = true
+			}
+		}
+		for second := range isPending {
+			require.False(t, isPending[second] && !isCovered[second])
+		}
+	}
+	set.add(series.AllTime)
+	assert.Equal(t, intervalSet{series.AllTime}, set)
+}
+
+func TestQueueSurvivesReopening(t *testing.T) {
+	directory := t.TempDir()
+	state, err := OpenState(directory)
+	require.NoError(t, err)
+	var events []event
+	for index := range 600 {
+		events = append(events, event{ID: fmt.Sprint(index), Value: []byte("1")})
+	}
+	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
+	require.NoError(t, state.removeEvents("webhook/r", 300))
+	require.NoError(t, state.Close())
+	state, err = OpenState(directory)
+	require.NoError(t, err)
+	defer state.Close()
+	actual, err := state.peekEvents("webhook/r", 200)
+	require.NoError(t, err)
+	assert.Equal(t, events[300:500], actual)
+}

@@ -1,0 +1,94 @@
+package rules
+
+import (
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/query/quantity"
+	"github.com/phasordb/phasordb/series"
+)
+
+// catalog is a quantity.Source that describes each stream once, so that one query serves the expressions of all devices.
+type catalog struct {
+	quantity.Source
+	// streams has nil for a stream that does not exist.
+	streams map[series.StreamID]*series.Stream
+}
+
+func newCatalog(connection *client.Client) *catalog {
+	return &catalog{connection.NewExecutor().Reader, map[series.StreamID]*series.Stream{}}
+}
+
+// Describe implements quantity.Source.
+func (c *catalog) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	var unknownIDs []series.StreamID
+	isListed := map[series.StreamID]bool{}
+	for _, id := range ids {
+		if _, isKnown := c.streams[id]; !isKnown && !isListed[id] {
+			unknownIDs, isListed[id] = append(unknownIDs, id), true
+		}
+	}
+	if len(unknownIDs) > 0 {
+		streams, err := c.Source.Describe(ctx, unknownIDs)
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range unknownIDs {
+			c.streams[id] = streams[index]
+		}
+	}
+	streams := make([]*series.Stream, len(ids))
+	for index, id := range ids {
+		streams[index] = c.streams[id]
+	}
+	return streams, nil
+}
+
+// pointCache is a quantity.Source of points that one query has read for many instances. It supports only Join.
+type pointCache struct {
+	quantity.Source
+	points map[series.StreamID]series.Points
+}
+
+func (c pointCache) getPoints(id series.StreamID, interval series.Interval) series.Points {
+	return slicePoints(c.points[id], interval)
+}
+
+func slicePoints(points series.Points, interval series.Interval) series.Points {
+	start, _ := slices.BinarySearch(points.Times, interval.Start)
+	end, _ := slices.BinarySearch(points.Times, max(interval.Start, interval.End))
+	return series.Points{Times: points.Times[start:end], Values: points.Values[start:end]}
+}
+
+// Join implements quantity.Source, whose callers apply a tolerance themselves. The rows share no memory with c.
+func (c pointCache) Join(_ context.Context, ids []series.StreamID, interval series.Interval, _ time.Duration) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		var rows series.Rows
+		for _, id := range ids {
+			if times := c.getPoints(id, interval).Times; !slices.Equal(rows.Times, times) {
+				rows.Times = append(rows.Times, times...)
+				slices.Sort(rows.Times)
+				rows.Times = slices.Compact(rows.Times)
+			}
+		}
+		for _, id := range ids {
+			points := c.getPoints(id, interval)
+			cells := series.Cells{Values: make([]float64, len(rows.Times)), Present: make([]bool, len(rows.Times))}
+			next := 0
+			for row, rowTime := range rows.Times {
+				if cells.Values[row] = math.NaN(); next < len(points.Times) && points.Times[next] == rowTime {
+					cells.Values[row], cells.Present[row] = points.Values[next], true
+					next++
+				}
+			}
+			rows.Columns = append(rows.Columns, cells)
+		}
+		if len(rows.Times) > 0 {
+			yield(rows, nil)
+		}
+	}
+}

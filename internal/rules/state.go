@@ -1,0 +1,152 @@
+package rules
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	stateFileName = "rules.db"
+	stateVersion  = 1
+	recordBucket  = "records"
+	// The keys of records, other than the IDs of alarm streams.
+	versionKey = "version"
+	derivedKey = "derived"
+)
+
+// State is the durable state of the rules. docs/internals/formats/rules-state.md describes it. It is safe for concurrent use.
+type State struct{ database *bbolt.DB }
+
+// OpenState opens or creates the state in directory, and locks it.
+func OpenState(directory string) (*State, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	database, err := bbolt.Open(filepath.Join(directory, stateFileName), 0o600, &bbolt.Options{Timeout: time.Second})
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, or another process uses it: %w", filepath.Join(directory, stateFileName), err)
+	}
+	s, version := &State{database}, stateVersion
+	if err = s.loadRecord(versionKey, &version); err == nil && version != stateVersion {
+		err = fmt.Errorf("%s has version %d, expected %d", database.Path(), version, stateVersion)
+	}
+	if err == nil {
+		err = s.save(map[string]any{versionKey: version}, nil)
+	}
+	if err != nil {
+		database.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close releases the lock.
+func (s *State) Close() error { return s.database.Close() }
+
+// loadRecord leaves target unchanged if there is no record.
+func (s *State) loadRecord(key string, target any) error {
+	return s.database.View(func(transaction *bbolt.Tx) error {
+		if bucket := transaction.Bucket([]byte(recordBucket)); bucket != nil && bucket.Get([]byte(key)) != nil {
+			return json.Unmarshal(bucket.Get([]byte(key)), target)
+		}
+		return nil
+	})
+}
+
+// save replaces records, and appends events to the queues with those names, in one durable transaction.
+func (s *State) save(records map[string]any, events map[string][]event) error {
+	err := s.database.Update(func(transaction *bbolt.Tx) error {
+		for key, record := range records {
+			if err := putRecord(transaction, recordBucket, []byte(key), record); err != nil {
+				return err
+			}
+		}
+		for queue, queued := range events {
+			for _, added := range queued {
+				if err := putRecord(transaction, queue, nil, added); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("save the state in %s: %w", s.database.Path(), err)
+	}
+	return nil
+}
+
+// putRecord uses the next sequence number of the bucket if key is nil.
+func putRecord(transaction *bbolt.Tx, bucketName string, key []byte, record any) error {
+	bucket, err := transaction.CreateBucketIfNotExists([]byte(bucketName))
+	if err != nil {
+		return err
+	}
+	if key == nil {
+		sequence, err := bucket.NextSequence()
+		if err != nil {
+			return err
+		}
+		key = binary.BigEndian.AppendUint64(nil, sequence)
+	}
+	value, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(key, value)
+}
+
+// peekEvents returns the oldest events of a queue, up to limit.
+func (s *State) peekEvents(queue string, limit int) (events []event, _ error) {
+	err := s.database.View(func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket([]byte(queue))
+		if bucket == nil {
+			return nil
+		}
+		cursor := bucket.Cursor()
+		for key, value := cursor.First(); key != nil && len(events) < limit; key, value = cursor.Next() {
+			events = append(events, event{})
+			if err := json.Unmarshal(value, &events[len(events)-1]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return events, err
+}
+
+// removeEvents removes the oldest count events of a queue.
+func (s *State) removeEvents(queue string, count int) error {
+	return s.database.Update(func(transaction *bbolt.Tx) error {
+		cursor := transaction.Bucket([]byte(queue)).Cursor()
+		for range count {
+			cursor.First()
+			if err := cursor.Delete(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// derivedCheckpoint is the progress of the derived streams. Each equals its expression outside its
+// pending intervals, and outside the changes that follow Cursor.
+type derivedCheckpoint struct {
+	Cursor  string                            `json:"cursor"`
+	Streams map[series.StreamID]derivedRecord `json:"streams"`
+}
+
+type derivedRecord struct {
+	Definition  uint64            `json:"definition"`
+	Fingerprint uint64            `json:"fingerprint"`
+	InputIDs    []series.StreamID `json:"input_ids"`
+	Pending     intervalSet       `json:"pending,omitempty"`
+}
