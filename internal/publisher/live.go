@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -47,14 +48,20 @@ func (s *liveSource) resetBuffer(start time.Time) {
 	s.buffer = newFrameBuffer(s.layout, s.layout.findNextFrame(start.UnixNano()), s.layout.findNextFrame(int64(s.wait+maxClockLead))+1)
 }
 
+// bindColumns returns the index of the column of each stream.
+func (l *layout) bindColumns() *selection.Bindings[int] {
+	indexes, byID := make([]int, len(l.ids)), map[series.StreamID]*int{}
+	for index, id := range l.ids {
+		indexes[index], byID[id] = index, &indexes[index]
+	}
+	return selection.NewBindings(byID)
+}
+
 // followStreams fills the buffer until ctx ends. It needs no cursor, because a missed value is too late.
 func (s *liveSource) followStreams(ctx context.Context) {
-	columnIndexes := map[series.StreamID]int{}
-	for index, id := range s.layout.ids {
-		columnIndexes[id] = index
-	}
+	columns := s.layout.bindColumns()
 	for {
-		err := s.applySubscription(ctx, columnIndexes)
+		err := s.applySubscription(ctx, columns)
 		if !task.System.Sleep(ctx, retryDelay) {
 			return
 		}
@@ -62,7 +69,7 @@ func (s *liveSource) followStreams(ctx context.Context) {
 	}
 }
 
-func (s *liveSource) applySubscription(ctx context.Context, columnIndexes map[series.StreamID]int) error {
+func (s *liveSource) applySubscription(ctx context.Context, columns *selection.Bindings[int]) error {
 	subscription, err := s.connection.Subscribe(ctx, client.SubscribeOptions{IDs: s.layout.ids})
 	if err != nil {
 		return err
@@ -74,29 +81,28 @@ func (s *liveSource) applySubscription(ctx context.Context, columnIndexes map[se
 			return err
 		}
 		s.bufferMutex.Lock()
-		applyChanges(s.buffer, columnIndexes, batch.Changes)
+		applyChanges(s.buffer, columns, batch.Changes)
 		s.bufferMutex.Unlock()
 	}
 }
 
-func applyChanges(buffer *frameBuffer, columnIndexes map[series.StreamID]int, changes []series.Change) {
+func applyChanges(buffer *frameBuffer, columns *selection.Bindings[int], changes []series.Change) {
 	var slots []*frameSlot
 	for _, change := range changes {
 		slots = slots[:0]
 		for _, timestamp := range change.Times {
 			slots = append(slots, buffer.findSlot(timestamp))
 		}
-		for index, stream := range change.Streams {
-			column, isSelected := columnIndexes[stream.ID]
-			if !isSelected {
+		for index, column := range columns.Resolve(&change) {
+			if column == nil {
 				continue
 			}
 			if change.Kind != series.PointsWritten {
-				buffer.removeInterval(column, change.Interval)
+				buffer.removeInterval(*column, change.Interval)
 			}
 			for row, slot := range slots {
 				if slot != nil {
-					buffer.storeValue(slot, column, change.Values[row*len(change.Streams)+index])
+					buffer.storeValue(slot, *column, change.Values[row*len(change.Streams)+index])
 				}
 			}
 		}

@@ -92,12 +92,12 @@ func TestFrameAssembly(t *testing.T) {
 	require.NoError(t, err)
 	config, err := c37118.ParseConfig(c37118.TypeConfig2, l.configBodies[c37118.TypeConfig2])
 	require.NoError(t, err)
-	columns, streams := map[series.StreamID]int{}, []series.Stream{}
-	for index, column := range l.columns {
-		columns[column.stream.ID], streams = index, append(streams, column.stream)
+	var streams []series.Stream
+	for _, column := range l.columns {
+		streams = append(streams, column.stream)
 	}
 	buffer := newFrameBuffer(l, 0, 5)
-	applyChanges(buffer, columns, []series.Change{
+	applyChanges(buffer, l.bindColumns(), []series.Change{
 		// The second time is between two frames, the third is rounded, and the last two are outside the buffer.
 		{Streams: streams, Times: []int64{0, 8_333_333, 33e6, 100e6, 166_666_667, -1}, Values: []float64{1, 1, 1, 9, 9, 9, 2, 2, 2, 4, 4, 4, 9, 9, 9, 9, 9, 9}},
 		{Streams: streams[1:], Times: []int64{67e6}, Values: []float64{3, 3}},

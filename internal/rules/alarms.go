@@ -21,7 +21,7 @@ const (
 	// ahead of this machine's clock, after which it would ignore all correct ones.
 	maxSampleAge  = 10 * time.Minute
 	maxSampleLead = 10 * time.Second
-	// An evaluation starts up to lookback before a change, because it can see a status word before the subscription has reported it.
+	// An evaluation starts up to lookback before a change, because a query can see a status word before the subscription has reported it.
 	lookback = time.Second
 )
 
@@ -37,6 +37,7 @@ type alarmRunner struct {
 
 	mutex    sync.Mutex
 	progress []alarmProgress
+	feed     *feed
 }
 
 type alarmProgress struct {
@@ -48,7 +49,7 @@ type alarmProgress struct {
 func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 	writer := e.connection.NewWriter(client.WriterOptions{})
 	defer writer.Close()
-	r := &alarmRunner{Engine: e, instances: instances, outboxes: map[*Rule][]*outbox{}}
+	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances), outboxes: map[*Rule][]*outbox{}}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range e.rules {
 		if rule := &e.rules[index]; rule.isAlarm() {
@@ -66,8 +67,7 @@ func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 
 // followInputs needs no cursor, because each alarm continues after its last sample.
 func (r *alarmRunner) followInputs(ctx context.Context) error {
-	watched, ids := listWatchers(r.instances)
-	subscription, err := r.connection.Subscribe(ctx, client.SubscribeOptions{IDs: ids})
+	subscription, err := r.feed.subscribe(ctx, r.connection, "")
 	if err != nil {
 		return err
 	}
@@ -77,14 +77,10 @@ func (r *alarmRunner) followInputs(ctx context.Context) error {
 	}
 	r.logger.Info("evaluating alarms", "count", len(r.instances))
 	ctx, fail := context.WithCancelCause(ctx)
-	nodeLanes := &lanes{connection: r.connection}
+	nodeLanes := newLanes(r.connection, func(jobs []job) { r.runBatch(ctx, jobs, fail) })
 	var group sync.WaitGroup
 	group.Go(func() {
-		task.System.Repeat(ctx, alarmInterval, func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			nodeLanes.startBatches(r.instances, r.takeJob, func(jobs []job) { r.runBatch(ctx, jobs, fail) })
-		})
+		task.System.Repeat(ctx, alarmInterval, func() { nodeLanes.addJobs(r.takeJobs()) })
 		nodeLanes.group.Wait()
 	})
 	group.Go(func() {
@@ -97,7 +93,7 @@ func (r *alarmRunner) followInputs(ctx context.Context) error {
 	fail(r.consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		watched.dispatchChanges(r.instances, batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
+		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
 	}))
 	group.Wait()
 	if err := r.saveStates(); err != nil {
@@ -147,13 +143,23 @@ func (r *alarmRunner) saveStates() error {
 	return r.state.save(records, nil)
 }
 
-// takeJob returns the earliest changed interval that follows the last sample. It requires the mutex.
-func (r *alarmRunner) takeJob(index int) (_ series.Interval, exists bool) {
-	progress := &r.progress[index]
+func (r *alarmRunner) takeJobs() (jobs []job) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	for index := range r.progress {
+		if interval, exists := r.progress[index].takeInterval(now); exists {
+			jobs = append(jobs, r.feed.newJob(index, interval))
+		}
+	}
+	return jobs
+}
+
+// takeInterval returns the earliest changed interval that follows the last sample.
+func (progress *alarmProgress) takeInterval(now time.Time) (_ series.Interval, exists bool) {
 	if len(progress.changed) == 0 || progress.isRunning {
 		return series.Interval{}, false
 	}
-	now := time.Now()
 	relevant := series.Interval{Start: max(progress.state.SampleTime+1, now.Add(-maxSampleAge).UnixNano()), End: now.Add(maxSampleLead).UnixNano()}
 	for len(progress.changed) > 0 {
 		first := intersectIntervals(progress.changed[0], relevant)
@@ -175,11 +181,11 @@ func (r *alarmRunner) takeJob(index int) (_ series.Interval, exists bool) {
 
 func (r *alarmRunner) runBatch(ctx context.Context, jobs []job, fail func(error)) {
 	for _, group := range groupJobs(jobs) {
-		cache, readError := readPoints(ctx, r.connection, group)
+		readError := readPoints(ctx, r.connection, group)
 		if readError != nil {
 			r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
 			task.System.Sleep(ctx, minRetryDelay)
-		} else if err := r.evaluateGroup(ctx, cache, group); err != nil {
+		} else if err := r.evaluateGroup(ctx, group); err != nil {
 			fail(err)
 		}
 		r.mutex.Lock()
@@ -193,18 +199,18 @@ func (r *alarmRunner) runBatch(ctx context.Context, jobs []job, fail func(error)
 }
 
 // evaluateGroup returns only a failure of the state. Only the job of an alarm changes its state, so that is read without the mutex.
-func (r *alarmRunner) evaluateGroup(ctx context.Context, cache pointCache, jobs []job) error {
+func (r *alarmRunner) evaluateGroup(ctx context.Context, jobs []job) error {
 	states, records, events := make([]alarmState, len(jobs)), map[string]any{}, map[string][]event{}
 	var filled []*outbox
-	for offset, current := range jobs {
-		alarm := current.instance
-		samples, err := alarm.evaluate(ctx, cache, current.interval)
+	for offset := range jobs {
+		current, alarm := &jobs[offset], jobs[offset].instance
+		samples, err := current.evaluate(ctx, current.interval)
 		if err != nil {
 			r.reportFailure(ctx, "an alarm has no samples", err)
 		}
 		var transitions []transition
-		samples = selectPoints(samples, alarm.checkStatusWords(cache, samples.Times))
-		states[offset], transitions = r.progress[current.index].state.applySamples(alarm.rule, samples, listFlaggedTimes(alarm, cache, current.interval))
+		samples = selectPoints(samples, current.checkStatusWords(samples.Times))
+		states[offset], transitions = r.progress[current.index].state.applySamples(alarm.rule, samples, current.listFlaggedTimes())
 		for _, change := range transitions {
 			records[alarm.output.ID.String()] = states[offset]
 			for _, target := range r.outboxes[alarm.rule] {
@@ -241,9 +247,9 @@ func selectPoints(points series.Points, isKept []bool) series.Points {
 	return kept
 }
 
-func listFlaggedTimes(alarm *instance, cache pointCache, interval series.Interval) (times []int64) {
-	for _, id := range alarm.statusIDs {
-		words := cache.getPoints(id, interval)
+func (j *job) listFlaggedTimes() (times []int64) {
+	for _, id := range j.instance.statusIDs {
+		words := j.getPoints(id, j.interval)
 		for index, word := range words.Values {
 			if word != 0 && series.IsFlagged(word, series.BadStatusMask) {
 				times = append(times, words.Times[index])

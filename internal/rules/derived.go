@@ -24,7 +24,7 @@ const (
 	backlogPointCount  = 32 << 10
 )
 
-// derivedRunner keeps each derived stream of a plan equal to its expression. A job reads the inputs and the output, and writes the difference.
+// derivedRunner keeps each derived stream of a plan equal to its expression. A job evaluates an interval, and writes what differs from the output.
 //
 // Invariant: wherever a stream differs from its expression, it has a pending interval, or the subscription has a change after cursor.
 type derivedRunner struct {
@@ -34,6 +34,7 @@ type derivedRunner struct {
 
 	mutex    sync.Mutex
 	progress []derivedProgress
+	feed     *feed
 	cursor   string
 	// nextBacklogIndex gives the instances turns.
 	nextBacklogIndex int
@@ -47,6 +48,8 @@ type derivedProgress struct {
 	liveJob, backlogJob series.Interval
 	// overlapped covers the live jobs that have run during the backlog job. The order of their writes is unknown.
 	overlapped intervalSet
+	// outputEnd follows every point of the output that is stored or sent. A job that starts there has nothing to compare.
+	outputEnd int64
 	// evaluationMutex guards the buffers of the quantity.
 	evaluationMutex sync.Mutex
 }
@@ -64,13 +67,13 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 	if len(instances) == 0 {
 		return r.saveCheckpoint()
 	}
-	watched, ids := listWatchers(instances)
-	subscription, err := e.connection.Subscribe(ctx, client.SubscribeOptions{IDs: ids, Cursor: saved.Cursor})
+	r.feed = newFeed(instances)
+	subscription, err := r.feed.subscribe(ctx, e.connection, saved.Cursor)
 	if err == nil {
 		defer subscription.Close()
 		r.cursor = subscription.StartCursor()
 		if err = r.restoreProgress(ctx, saved); err == nil {
-			err = r.followInputs(ctx, subscription, watched)
+			err = r.followInputs(ctx, subscription)
 		}
 	}
 	if saved.Cursor != "" && (series.HasCode(err, series.CodeNotFound) || series.HasCode(err, series.CodeInvalid)) {
@@ -118,6 +121,7 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 	var ids []series.StreamID
 	var owners []int
 	for index, planned := range r.instances {
+		r.progress[index].outputEnd = r.feed.tails[planned.output.ID].start
 		switch record, isSaved := saved.Streams[planned.output.ID]; {
 		case isSaved && record.Definition != planned.definition:
 			r.progress[index].backlog.add(series.AllTime)
@@ -140,17 +144,13 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 	return r.saveCheckpoint()
 }
 
-func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.Subscription, watched watchers) error {
+func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.Subscription) error {
 	r.logger.Info("computing derived streams", "count", len(r.instances))
 	ctx, fail := context.WithCancelCause(ctx)
-	nodeLanes := &lanes{connection: r.connection}
+	nodeLanes := newLanes(r.connection, func(jobs []job) { r.runLiveBatch(ctx, jobs) })
 	var group sync.WaitGroup
 	group.Go(func() {
-		task.System.Repeat(ctx, derivedInterval, func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			nodeLanes.startBatches(r.instances, r.takeLiveJob, func(jobs []job) { r.runLiveBatch(ctx, jobs) })
-		})
+		task.System.Repeat(ctx, derivedInterval, func() { nodeLanes.addJobs(r.takeLiveJobs()) })
 		nodeLanes.group.Wait()
 	})
 	for range backlogWorkerCount {
@@ -172,7 +172,7 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 	fail(r.consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		watched.dispatchChanges(r.instances, batch.Changes, func(index int, interval series.Interval) {
+		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) {
 			r.progress[index].changed.add(intersectIntervals(interval, series.Interval{Start: r.instances[index].rule.start, End: series.EndOfTime}))
 		})
 		r.cursor = batch.Cursor
@@ -202,11 +202,24 @@ func (r *derivedRunner) resumeDeferred() {
 	}
 }
 
-// takeLiveJob requires the mutex.
-func (r *derivedRunner) takeLiveJob(index int) (_ series.Interval, exists bool) {
-	progress := &r.progress[index]
+func (r *derivedRunner) takeLiveJobs() (jobs []job) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range r.progress {
+		if progress := &r.progress[index]; progress.startLiveJob() {
+			taken := r.feed.newJob(index, progress.liveJob)
+			if taken.interval.Start < progress.outputEnd {
+				taken.points = nil
+			}
+			jobs = append(jobs, taken)
+		}
+	}
+	return jobs
+}
+
+func (progress *derivedProgress) startLiveJob() (exists bool) {
 	if len(progress.changed) == 0 || progress.liveJob != (series.Interval{}) {
-		return series.Interval{}, false
+		return false
 	}
 	// The newest short interval is the live data, even during the deletion of a long one.
 	for _, interval := range slices.Backward(progress.changed) {
@@ -219,15 +232,14 @@ func (r *derivedRunner) takeLiveJob(index int) (_ series.Interval, exists bool) 
 	if progress.changed = progress.changed[:0]; progress.backlogJob != (series.Interval{}) {
 		progress.overlapped.add(progress.liveJob)
 	}
-	return progress.liveJob, exists
+	return exists
 }
 
 func (r *derivedRunner) runLiveBatch(ctx context.Context, jobs []job) {
 	var pending sync.WaitGroup
 	defer pending.Wait()
 	for _, group := range groupJobs(jobs) {
-		cache, err := readPoints(ctx, r.connection, group)
-		finish := r.writeDifferences(ctx, cache, group, err)
+		finish := r.writeDifferences(ctx, group, readPoints(ctx, r.connection, group))
 		pending.Go(func() {
 			unfinished := finish()
 			r.mutex.Lock()
@@ -249,8 +261,8 @@ func (r *derivedRunner) runBacklogJob(ctx context.Context) bool {
 	if !exists {
 		return false
 	}
-	cache, covered, err := readLimitedPoints(ctx, r.connection, taken, backlogPointCount)
-	unfinished := r.writeDifferences(ctx, cache, []job{{taken.index, taken.instance, covered}}, err)()
+	part, err := readLimitedPoints(ctx, r.connection, taken, backlogPointCount)
+	covered, unfinished := part.interval, r.writeDifferences(ctx, []job{part}, err)()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	progress := &r.progress[taken.index]
@@ -273,7 +285,7 @@ func (r *derivedRunner) takeBacklogJob() (_ job, exists bool) {
 			last := len(progress.backlog) - 1
 			progress.backlogJob, progress.backlog = progress.backlog[last], progress.backlog[:last]
 			progress.overlapped.add(progress.liveJob)
-			return job{index, r.instances[index], progress.backlogJob}, true
+			return job{index: index, instance: r.instances[index], interval: progress.backlogJob}, true
 		}
 	}
 	return job{}, false
@@ -281,20 +293,24 @@ func (r *derivedRunner) takeBacklogJob() (_ job, exists bool) {
 
 // writeDifferences starts the mutations that jobs need, unless readError is set.
 // finish waits for them, and returns the interval that each job must repeat later, which can be empty.
-func (r *derivedRunner) writeDifferences(ctx context.Context, cache pointCache, jobs []job, readError error) (finish func() []series.Interval) {
+func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readError error) (finish func() []series.Interval) {
 	unfinished, deletions, failures := make([]series.Interval, len(jobs)), make([]*client.Ack, len(jobs)), make([]error, len(jobs))
 	var runs []client.Run
 	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
-		current := jobs[offset]
+		current := &jobs[offset]
 		var expected series.Points
-		expected, unfinished[offset] = r.computeExpected(ctx, cache, current)
-		deleted, written := comparePoints(cache.getPoints(current.instance.output.ID, current.interval), expected)
+		expected, unfinished[offset] = r.computeExpected(ctx, current)
+		deleted, written := comparePoints(current.getPoints(current.instance.output.ID, current.interval), expected)
 		if deleted.Start < deleted.End {
 			deletions[offset], failures[offset] = r.writer.DeleteInterval(ctx, current.instance.output, deleted)
 		}
 		if len(written.Times) > 0 {
 			runs = append(runs, client.Run{Stream: current.instance.output, Points: written})
+			r.mutex.Lock()
+			r.progress[current.index].outputEnd = max(r.progress[current.index].outputEnd, written.Times[len(written.Times)-1]+1)
+			r.mutex.Unlock()
 		}
+		current.points = nil
 	}
 	write, groupError := (*client.Ack)(nil), cmp.Or(readError, ctx.Err())
 	if len(runs) > 0 && groupError == nil {
@@ -318,16 +334,16 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, cache pointCache, 
 }
 
 // computeExpected returns the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
-func (r *derivedRunner) computeExpected(ctx context.Context, cache pointCache, current job) (expected series.Points, withheld series.Interval) {
+func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expected series.Points, withheld series.Interval) {
 	progress := &r.progress[current.index]
 	progress.evaluationMutex.Lock()
 	defer progress.evaluationMutex.Unlock()
-	expected, err := current.instance.evaluate(ctx, cache, intersectIntervals(current.interval, series.Interval{Start: current.instance.rule.start, End: series.EndOfTime}))
+	expected, err := current.evaluate(ctx, intersectIntervals(current.interval, series.Interval{Start: current.instance.rule.start, End: series.EndOfTime}))
 	if err != nil {
 		r.reportFailure(ctx, "a derived stream has no samples", err)
 	}
 	now := time.Now().UnixNano()
-	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.instance.checkStatusWords(cache, expected.Times)
+	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.checkStatusWords(expected.Times)
 	withheld = series.Interval{Start: series.EndOfTime, End: series.MinTime}
 	for index, pointTime := range expected.Times {
 		if isKept[index] = isKept[index] || pointTime < recent.Start || pointTime >= recent.End; !isKept[index] {

@@ -31,10 +31,11 @@ func (i *instance) addMargins(interval series.Interval) series.Interval {
 	return widenInterval(interval, 3*i.rule.tolerance)
 }
 
-// evaluate returns what a query of the expression in interval would, if the stored points were those of cache.
-// Its error means that the inputs have no time in common. It is not safe for concurrent use.
-func (i *instance) evaluate(ctx context.Context, cache pointCache, interval series.Interval) (result series.Points, _ error) {
-	reader := quantity.Reader{Source: cache, StatusMask: series.BadStatusMask, Tolerance: i.rule.tolerance}
+// evaluate returns what a query of the expression in interval would, if the stored points were those of j.
+// Its error means that the inputs have no time in common. The jobs of one instance must not call it concurrently.
+func (j *job) evaluate(ctx context.Context, interval series.Interval) (result series.Points, _ error) {
+	i := j.instance
+	reader := quantity.Reader{Source: jobSource{job: j}, StatusMask: series.BadStatusMask, Tolerance: i.rule.tolerance}
 	for points, err := range reader.ScanPoints(ctx, i.quantity, i.addMargins(interval)) {
 		if err != nil {
 			return series.Points{}, err
@@ -46,10 +47,11 @@ func (i *instance) evaluate(ctx context.Context, cache pointCache, interval seri
 }
 
 // checkStatusWords reports for each of times, which are in order, whether every status stream has a word there that flags nothing.
-func (i *instance) checkStatusWords(cache pointCache, times []int64) []bool {
+func (j *job) checkStatusWords(times []int64) []bool {
+	i := j.instance
 	isConfirmed := slices.Repeat([]bool{true}, len(times))
 	for _, id := range i.statusIDs {
-		words, next := cache.points[id], 0
+		words, next := j.getPoints(id, i.addMargins(j.interval)), 0
 		for row, rowTime := range times {
 			paired := widenInterval(series.Interval{Start: rowTime, End: rowTime + 1}, i.rule.tolerance)
 			for next < len(words.Times) && words.Times[next] < paired.Start {

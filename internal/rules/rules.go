@@ -1,6 +1,6 @@
 // Package rules stores expressions as derived streams, and raises alarms on them. docs/rules.md describes it.
 //
-// Invariant: a subscription only tells where to look. Every result is computed from a query of the stored points.
+// Invariant: the points of a subscription serve only for the newest seconds of streams that grow at their end. Any other change leads to a query.
 package rules
 
 import (

@@ -124,6 +124,42 @@ func TestIntervalSetCoversWhatWasAdded(t *testing.T) {
 	assert.Equal(t, intervalSet{series.AllTime}, set)
 }
 
+func TestTailEqualsStoredPoints(t *testing.T) {
+	const period = int64(100 * time.Millisecond)
+	random, stream := rand.New(rand.NewPCG(3, 4)), series.Named("a")
+	f := newFeed([]*instance{{rule: &Rule{}, readIDs: []series.StreamID{stream.ID}}})
+	stored, cachedCount := map[int64]float64{}, 0
+	for step := range int64(5000) {
+		timestamp, value := (step-random.Int64N(40)*int64(random.IntN(10)/9))*period, float64(random.IntN(2))
+		change := series.Change{Streams: []series.Stream{stream}, Times: []int64{timestamp}, Values: []float64{value}}
+		if stored[timestamp] = value; random.IntN(50) == 0 {
+			timestamp -= period
+			f.applyChanges([]series.Change{change}, func(int, series.Interval) {})
+			change = series.Change{Streams: change.Streams, Kind: series.IntervalDeleted, Interval: series.Interval{Start: timestamp, End: timestamp + 1}}
+			delete(stored, timestamp)
+		}
+		var marked series.Interval
+		f.applyChanges([]series.Change{change}, func(_ int, interval series.Interval) { marked = interval })
+		require.Equal(t, series.Interval{Start: timestamp, End: timestamp + 1}, marked)
+		interval := series.Interval{Start: (step - random.Int64N(30)) * period, End: (step + 1) * period}
+		if created := f.newJob(0, interval); created.points != nil {
+			cachedCount++
+			actual, expected := map[int64]float64{}, map[int64]float64{}
+			points := created.getPoints(stream.ID, interval)
+			for index, pointTime := range points.Times {
+				actual[pointTime] = points.Values[index]
+			}
+			for pointTime := interval.Start; pointTime < interval.End; pointTime += period {
+				if value, exists := stored[pointTime]; exists {
+					expected[pointTime] = value
+				}
+			}
+			require.Equal(t, expected, actual)
+		}
+	}
+	assert.Greater(t, cachedCount, 1000)
+}
+
 func TestQueueSurvivesReopening(t *testing.T) {
 	directory := t.TempDir()
 	state, err := OpenState(directory)

@@ -48,14 +48,14 @@ func (c *catalog) Describe(ctx context.Context, ids []series.StreamID) ([]*serie
 	return streams, nil
 }
 
-// pointCache is a quantity.Source of points that one query has read for many instances. It supports only Join.
-type pointCache struct {
+// jobSource is a quantity.Source of the points of a job. It supports only Join.
+type jobSource struct {
 	quantity.Source
-	points map[series.StreamID]series.Points
+	*job
 }
 
-func (c pointCache) getPoints(id series.StreamID, interval series.Interval) series.Points {
-	return slicePoints(c.points[id], interval)
+func (j *job) getPoints(id series.StreamID, interval series.Interval) series.Points {
+	return slicePoints(j.points[slices.Index(j.instance.readIDs, id)], interval)
 }
 
 func slicePoints(points series.Points, interval series.Interval) series.Points {
@@ -64,19 +64,19 @@ func slicePoints(points series.Points, interval series.Interval) series.Points {
 	return series.Points{Times: points.Times[start:end], Values: points.Values[start:end]}
 }
 
-// Join implements quantity.Source, whose callers apply a tolerance themselves. The rows share no memory with c.
-func (c pointCache) Join(_ context.Context, ids []series.StreamID, interval series.Interval, _ time.Duration) iter.Seq2[series.Rows, error] {
+// Join implements quantity.Source, whose callers apply a tolerance themselves. The rows share no memory with the job.
+func (s jobSource) Join(_ context.Context, ids []series.StreamID, interval series.Interval, _ time.Duration) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
 		var rows series.Rows
 		for _, id := range ids {
-			if times := c.getPoints(id, interval).Times; !slices.Equal(rows.Times, times) {
+			if times := s.getPoints(id, interval).Times; !slices.Equal(rows.Times, times) {
 				rows.Times = append(rows.Times, times...)
 				slices.Sort(rows.Times)
 				rows.Times = slices.Compact(rows.Times)
 			}
 		}
 		for _, id := range ids {
-			points := c.getPoints(id, interval)
+			points := s.getPoints(id, interval)
 			cells := series.Cells{Values: make([]float64, len(rows.Times)), Present: make([]bool, len(rows.Times))}
 			next := 0
 			for row, rowTime := range rows.Times {

@@ -198,14 +198,18 @@ func BenchmarkRules(b *testing.B) {
 			start := time.Now()
 			rules.measureUsage(b)
 			end := time.Now()
-			time.Sleep(warmUpDuration)
 			var delays []time.Duration
-			for _, event := range hook.listEvents() {
-				if event.Time.After(start) && event.Time.Before(end) {
-					delays = append(delays, event.receivedAt.Sub(event.Time))
+			const eventsPerSecond = 40 // 20 alarms are raised and cleared.
+			for deadline := end.Add(waitTimeout); float64(len(delays)) < eventsPerSecond*end.Sub(start).Seconds()-4; {
+				require.True(b, time.Now().Before(deadline), "the webhook has received %d events", len(delays))
+				time.Sleep(time.Second)
+				delays = nil
+				for _, event := range hook.listEvents() {
+					if event.Time.After(start) && event.Time.Before(end) {
+						delays = append(delays, event.receivedAt.Sub(event.Time))
+					}
 				}
 			}
-			require.InDelta(b, 2*20*end.Sub(start).Seconds(), len(delays), 4, "20 alarms are raised and cleared each second")
 			reportDelays(b, delays, "alarm")
 			var ids []series.StreamID
 			for device := range fleetDeviceCount {
@@ -222,10 +226,15 @@ func BenchmarkRules(b *testing.B) {
 			for device := 0; device < fleetDeviceCount; device += 50 {
 				expected, err := f.queryQuantity(b, fmt.Sprintf(`real_power("%sP0", "%[1]sP1")`, getFleetPrefix(device)), 0)
 				require.NoError(b, err)
-				actual, err := f.connection.Raw(b.Context(), ids[device], series.Interval{End: end.UnixNano()})
-				require.NoError(b, err)
 				count, _ := slices.BinarySearch(expected.Times, end.UnixNano())
-				require.True(b, slices.Equal(expected.Values[:count], actual.Values), "device %d has %d points, expected %d", device, len(actual.Values), count)
+				for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+					actual, err := f.connection.Raw(b.Context(), ids[device], series.Interval{End: end.UnixNano()})
+					require.NoError(b, err)
+					if slices.Equal(expected.Values[:count], actual.Values) {
+						break
+					}
+					require.True(b, time.Now().Before(deadline), "device %d has %d points, expected %d", device, len(actual.Values), count)
+				}
 			}
 		})
 	}

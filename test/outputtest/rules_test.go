@@ -140,6 +140,21 @@ func (f *fixture) testDerivedStreams(t *testing.T) {
 	mutateInputs()
 	waitUntilAllEqual()
 
+	t.Log("appended data, which needs no query, with corrections and deletions in it")
+	for first := historyCount; first < historyCount+400; first += 20 {
+		for _, index := range random.Perm(len(inputs)) {
+			writeRandomPoints(inputs[index], first, 20)
+		}
+		if stream, offset := inputs[random.IntN(len(inputs))], first-random.IntN(50); first%80 == 0 {
+			writeRandomPoints(stream, offset, 5)
+		} else if first%80 == 40 {
+			_, err := f.writer.DeleteInterval(t.Context(), stream, series.Interval{Start: start + int64(offset)*period, End: start + int64(offset+5)*period})
+			require.NoError(t, err)
+		}
+		time.Sleep(pollInterval)
+	}
+	waitUntilAllEqual()
+
 	t.Log("a crash, and changes and a new device before the restart")
 	mutateInputs()
 	rules.kill()

@@ -1,0 +1,164 @@
+package rules
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/selection"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A feed keeps the points of each stream that are up to tailSpan older than its last one.
+const tailSpan = 2 * time.Second
+
+// feed turns the changes of a subscription into the intervals that instances must evaluate. It keeps
+// the newest points, so that live data needs no query. It is not safe for concurrent use.
+type feed struct {
+	instances []*instance
+	ids       []series.StreamID
+	tails     map[series.StreamID]*tail
+	bindings  *selection.Bindings[tail]
+	// instanceTails has the tail of each of the readIDs of each instance.
+	instanceTails [][]*tail
+}
+
+// tail is the end of one stream.
+//
+// Invariant: points has the stored points from start on, apart from changes that the subscription has yet to deliver. Its elements are never modified.
+type tail struct {
+	start  int64
+	points series.Points
+	// readers has the indexes of the instances that read the stream, apart from writer, which is -1 unless one of them stores it.
+	readers []int
+	writer  int
+}
+
+func newFeed(instances []*instance) *feed {
+	f := &feed{instances: instances, tails: map[series.StreamID]*tail{}, instanceTails: make([][]*tail, len(instances))}
+	for index, planned := range instances {
+		for _, id := range planned.readIDs {
+			if f.tails[id] == nil {
+				f.ids, f.tails[id] = append(f.ids, id), &tail{writer: -1}
+			}
+			if f.instanceTails[index] = append(f.instanceTails[index], f.tails[id]); id == planned.output.ID {
+				f.tails[id].writer = index
+			} else {
+				f.tails[id].readers = append(f.tails[id].readers, index)
+			}
+		}
+	}
+	f.bindings = selection.NewBindings(f.tails)
+	return f
+}
+
+// subscribe starts each tail after the points that the subscription may not deliver.
+func (f *feed) subscribe(ctx context.Context, connection *client.Client, cursor string) (*client.Subscription, error) {
+	subscription, err := connection.Subscribe(ctx, client.SubscribeOptions{IDs: f.ids, Cursor: cursor})
+	if err != nil {
+		return nil, err
+	}
+	ends, err := connection.NewExecutor().Reader.Ends(ctx, f.ids)
+	if err != nil {
+		subscription.Close()
+		return nil, err
+	}
+	for index, end := range ends {
+		f.tails[f.ids[index]].start = end
+	}
+	return subscription, nil
+}
+
+// applyChanges calls mark for each instance whose result changes can affect, with the times of that result.
+// The writes of an instance's own output affect nothing, but a deletion in it must be repaired.
+func (f *feed) applyChanges(changes []series.Change, mark func(index int, interval series.Interval)) {
+	var intervals intervalSet
+	for offset := range changes {
+		change, previous := &changes[offset], -1
+		intervals = listChangedIntervals(intervals[:0], change)
+		markInstance := func(index int) {
+			if index >= 0 && index != previous {
+				for _, interval := range intervals {
+					mark(index, f.instances[index].addMargins(interval))
+				}
+				previous = index
+			}
+		}
+		for column, changed := range f.bindings.Resolve(change) {
+			if changed == nil {
+				continue
+			}
+			if change.Kind != series.PointsWritten {
+				changed.discardPoints()
+				markInstance(changed.writer)
+			} else if len(changed.readers) > 0 {
+				changed.addPoints(change, column)
+			}
+			for _, index := range changed.readers {
+				markInstance(index)
+			}
+		}
+	}
+}
+
+func listChangedIntervals(intervals intervalSet, change *series.Change) intervalSet {
+	if change.Kind != series.PointsWritten {
+		return append(intervals, change.Interval)
+	}
+	if len(change.Times) > 0 {
+		if extent := (series.Interval{Start: slices.Min(change.Times), End: slices.Max(change.Times) + 1}); measureInterval(extent) <= uint64(maxJobSpan) {
+			return append(intervals, extent)
+		}
+	}
+	for _, timestamp := range change.Times {
+		intervals.add(series.Interval{Start: timestamp, End: timestamp + 1})
+	}
+	return intervals
+}
+
+// addPoints appends new points, and ignores repeated ones. Any other write makes the tail start after it.
+func (t *tail) addPoints(change *series.Change, column int) {
+	for row, timestamp := range change.Times {
+		value, count := change.Values[row*len(change.Streams)+column], len(t.points.Times)
+		if timestamp < t.start {
+			continue
+		}
+		if count == 0 || timestamp > t.points.Times[count-1] {
+			t.points.Times, t.points.Values = append(t.points.Times, timestamp), append(t.points.Values, value)
+		} else if index, exists := slices.BinarySearch(t.points.Times, timestamp); !exists || math.Float64bits(t.points.Values[index]) != math.Float64bits(value) {
+			t.moveStart(timestamp + 1)
+		}
+	}
+	if count := len(t.points.Times); count > 0 && uint64(t.points.Times[count-1]-t.points.Times[0]) > uint64(tailSpan+tailSpan/4) {
+		t.moveStart(t.points.Times[count-1] - int64(tailSpan))
+	}
+}
+
+func (t *tail) discardPoints() {
+	if count := len(t.points.Times); count > 0 {
+		t.moveStart(t.points.Times[count-1] + 1)
+	}
+}
+
+func (t *tail) moveStart(start int64) {
+	t.start, t.points = start, slicePoints(t.points, series.Interval{Start: start, End: series.EndOfTime})
+}
+
+// newJob returns a job that has its points, unless one of its inputs needs a query. The points of the output are then empty.
+func (f *feed) newJob(index int, interval series.Interval) job {
+	created := job{index: index, instance: f.instances[index], interval: interval}
+	start, points := created.instance.addMargins(interval).Start, make([]series.Points, len(f.instanceTails[index]))
+	for offset, read := range f.instanceTails[index] {
+		if read.writer == index {
+			continue
+		}
+		if start < read.start {
+			return created
+		}
+		points[offset] = read.points
+	}
+	created.points = points
+	return created
+}

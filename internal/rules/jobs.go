@@ -1,0 +1,165 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A job of a lane covers at most maxJobSpan, and one query reads at most maxQueryStreams.
+	maxJobSpan      = 5 * time.Second
+	maxQueryStreams = 4096
+	// Jobs share a query if its interval is at most twice as long as the shortest of them, plus sharedSlack.
+	sharedSlack = 250 * time.Millisecond
+)
+
+// job is an interval in which to evaluate the instance with an index.
+type job struct {
+	index    int
+	instance *instance
+	interval series.Interval
+	// points has those of each of the instance's readIDs, and can exceed the interval. It is nil until they are read.
+	points []series.Points
+}
+
+// laneKey separates jobs that can wait for different things, so that a failed node or a slow query delays only the instances that need it.
+type laneKey struct {
+	// node is empty for jobs that need several nodes, or none.
+	node       string
+	needsQuery bool
+}
+
+// lanes runs one batch of jobs at a time in each lane.
+type lanes struct {
+	connection *client.Client
+	runBatch   func([]job)
+	group      sync.WaitGroup
+
+	mutex sync.Mutex
+	// queues has the waiting jobs of each lane that is running a batch.
+	queues map[laneKey][]job
+}
+
+func newLanes(connection *client.Client, runBatch func([]job)) *lanes {
+	return &lanes{connection: connection, runBatch: runBatch, queues: map[laneKey][]job{}}
+}
+
+func (l *lanes) findLane(queued job) laneKey {
+	ids := queued.instance.readIDs
+	if queued.points != nil && queued.instance.rule.isAlarm() {
+		return laneKey{}
+	} else if queued.points != nil {
+		ids = ids[len(ids)-1:] // The output.
+	}
+	key := laneKey{l.connection.OwnerOf(ids[0]).Node, queued.points == nil}
+	if slices.ContainsFunc(ids[1:], func(id series.StreamID) bool { return l.connection.OwnerOf(id).Node != key.node }) {
+		key.node = ""
+	}
+	return key
+}
+
+func (l *lanes) addJobs(jobs []job) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, queued := range jobs {
+		key := l.findLane(queued)
+		queue, isRunning := l.queues[key]
+		if l.queues[key] = append(queue, queued); !isRunning {
+			l.group.Go(func() {
+				for batch := l.takeBatch(key); batch != nil; batch = l.takeBatch(key) {
+					l.runBatch(batch)
+				}
+			})
+		}
+	}
+}
+
+// takeBatch ends the lane if it has no job.
+func (l *lanes) takeBatch(key laneKey) []job {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	batch := l.queues[key]
+	if l.queues[key] = nil; batch == nil {
+		delete(l.queues, key)
+	}
+	return batch
+}
+
+// groupJobs divides a batch into groups that one query can read, because a query has one interval for all of its streams.
+func groupJobs(jobs []job) (groups [][]job) {
+	if jobs[0].points != nil {
+		return [][]job{jobs}
+	}
+	slices.SortFunc(jobs, func(first, second job) int { return cmp.Compare(second.interval.Start, first.interval.Start) })
+	for len(jobs) > 0 {
+		union, shortest, streamCount, count := jobs[0].interval, uint64(maxJobSpan), 0, 0
+		for ; count < len(jobs); count++ {
+			next := jobs[count]
+			union, shortest = uniteIntervals(union, next.interval), min(shortest, measureInterval(next.interval))
+			if streamCount += len(next.instance.readIDs); count > 0 && (streamCount > maxQueryStreams || measureInterval(union) > 2*shortest+uint64(sharedSlack)) {
+				break
+			}
+		}
+		groups, jobs = append(groups, slices.Clone(jobs[:count])), jobs[count:] // The points of a group are freed with it.
+	}
+	return groups
+}
+
+// readPoints sets the points of the jobs of a group with one query, unless they have them.
+func readPoints(ctx context.Context, connection *client.Client, jobs []job) error {
+	if jobs[0].points != nil {
+		return nil
+	}
+	var ids []series.StreamID
+	indexes, interval := map[series.StreamID]int{}, jobs[0].interval
+	for _, member := range jobs {
+		interval = uniteIntervals(interval, member.instance.addMargins(member.interval))
+		for _, id := range member.instance.readIDs {
+			if _, isListed := indexes[id]; !isListed {
+				indexes[id], ids = len(ids), append(ids, id)
+			}
+		}
+	}
+	results, err := connection.RawMany(ctx, ids, interval)
+	for offset := 0; offset < len(jobs) && err == nil; offset++ {
+		for _, id := range jobs[offset].instance.readIDs {
+			jobs[offset].points = append(jobs[offset].points, results[indexes[id]])
+		}
+	}
+	return err
+}
+
+// readLimitedPoints returns the start of whole that has about pointLimit points of each stream, with those points.
+func readLimitedPoints(ctx context.Context, connection *client.Client, whole job, pointLimit int) (job, error) {
+	if measureInterval(whole.interval) <= uint64(maxJobSpan) {
+		jobs := []job{whole}
+		err := readPoints(ctx, connection, jobs)
+		return jobs[0], err
+	}
+	part := whole
+	for _, id := range whole.instance.readIDs {
+		var points series.Points
+		for scanned, err := range connection.ScanRaw(ctx, []series.StreamID{id}, whole.instance.addMargins(part.interval)) {
+			if err != nil {
+				return whole, err
+			}
+			points.Times, points.Values = append(points.Times, scanned.Data.Times...), append(points.Values, scanned.Data.Values...)
+			if len(points.Times) < pointLimit {
+				continue
+			}
+			lastTime := points.Times[len(points.Times)-1]
+			if end := whole.instance.addMargins(series.Interval{Start: lastTime, End: lastTime}).Start; end > part.interval.Start {
+				part.interval.End = min(part.interval.End, end)
+				break
+			}
+		}
+		part.points = append(part.points, points)
+	}
+	return part, nil
+}
