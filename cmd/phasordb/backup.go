@@ -112,8 +112,8 @@ func reportRestore(ctx context.Context, objects objectstore.Store, result *resto
 	if previous := result.DisabledRetention; previous != 0 {
 		fmt.Printf("Retention is off, because a later change of it may be lost. Its last known value is %s.\n", textformat.FormatDuration(previous))
 	}
-	if len(result.Risks) > 0 && !result.State.Tokens.IsEmpty() {
-		fmt.Println("A token whose revocation is lost is valid again. Check 'phasordb token list' against 'phasordb audit --action revoke_token'.")
+	if len(result.Risks) > 0 || len(result.Base.Replicas) == 0 {
+		fmt.Println("A token that was revoked after that state may be valid again: check 'phasordb token list --url URL'.")
 	}
 	fmt.Println(summarizeRestore(result))
 	if err := audit.RecordRestore(ctx, objects, result.State, len(result.Risks) > 0); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/process/roles"
 	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/process/signin"
 	"github.com/phasordb/phasordb/internal/server/node"
 )
 
@@ -24,6 +25,7 @@ type nodeCommand struct {
 	BufferLimit       byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts a little above half of it, and writes are refused at the limit."`
 	FlushQuotaPercent int           `default:"50" help:"The use of the journal quota, from 50 to 100 percent, below which it causes no flush."`
 	CacheSize         byteSize      `default:"128MiB" help:"The memory for cached tree nodes and leaves."`
+	SignIn            signin.Flags  `embed:""`
 	influxFlags
 }
 
@@ -41,6 +43,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Server.signIn = c.SignIn
 	c.Server.memoryLimitBytes = max(2*int64(c.BufferLimit+c.CacheSize), minNodeMemoryBytes)
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
 		return roles.RunNode(ctx, env, stores, c.buildOrganizations(), node.Config{

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/process/signin"
 )
 
 // serverFlags are the flags of every server role.
@@ -35,7 +36,9 @@ type serverFlags struct {
 
 	AllowedHosts string `env:"PHASORDB_ALLOWED_HOSTS" placeholder:"NAME,..." help:"Without TLS, the further host names by which clients may call this server."`
 
-	memoryLimitBytes int64 // A role derives it from its own flags.
+	// A role derives these from its own flags.
+	memoryLimitBytes int64
+	signIn           signin.Flags
 }
 
 const defaultEtcdAddress = "127.0.0.1:8379"
@@ -50,6 +53,12 @@ func (f *serverFlags) run(ctx context.Context, role func(context.Context, *serve
 		return err
 	}
 	policy.AllowedHosts = f.AllowedHosts
+	if f.signIn.Issuer != "" && policy.Identity == nil {
+		return errors.New("--oidc-issuer requires --tls-dir and --tokens-file, because a server without them accepts every request")
+	}
+	if policy.Provider, err = f.signIn.Start(ctx); err != nil {
+		return err
+	}
 	etcdIdentity, err := security.LoadEtcdIdentity(f.EtcdTLSDir, f.TLSDir)
 	if err != nil {
 		return err

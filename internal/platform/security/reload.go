@@ -10,6 +10,9 @@ import (
 // ReloadInterval is the age at which a certificate or a tokens file is read again.
 const ReloadInterval = time.Second
 
+// gracePeriod is the time after the last successful read for which the tokens or the grants of an unusable file stay valid.
+const gracePeriod = 30 * time.Second
+
 // reloader caches what load returns. If a later load fails, as it does for a
 // file that is half copied, the previous value stays in use.
 type reloader[T any] struct {
@@ -37,6 +40,24 @@ func newReloader[T any](load func() (*T, error)) (*reloader[T], error) {
 	r := &reloader[T]{load: load, loadedAt: time.Now()}
 	r.current.Store(value)
 	return r, nil
+}
+
+// FollowFile calls load, which reads a file of credentials, and returns a function that has its latest result.
+// That fails once the file has been unusable for the grace period of a tokens file.
+func FollowFile[T any](load func() (*T, error)) (getValue func() (*T, error), _ error) {
+	r, err := newReloader(load)
+	if err != nil {
+		return nil, err
+	}
+	return func() (*T, error) { return r.get(), r.checkAge() }, nil
+}
+
+// checkAge returns the error of the last load if the value is older than gracePeriod.
+func (r *reloader[T]) checkAge() error {
+	if failure := r.failure.Load(); failure != nil && failure.valueAge > gracePeriod {
+		return failure.err
+	}
+	return nil
 }
 
 // get loads the value again if it is stale. Concurrent callers wait for that, because the value of an idle server can have any age.

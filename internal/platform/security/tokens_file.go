@@ -10,14 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"time"
 )
 
-const (
-	tokensFileVersion = 1
-	// tokensGracePeriod is the time after the last successful read for which the tokens of an unusable file stay valid.
-	tokensGracePeriod = 30 * time.Second
-)
+const tokensFileVersion = 1
 
 type tokensFile struct {
 	Version int     `json:"version"`
@@ -170,10 +165,7 @@ func (s *TokenStore) Lookup(secret string) (token Token, found bool) {
 func (s *TokenStore) ListTokens() []Token { return slices.Collect(maps.Values(*s.byDigest.get())) }
 
 // IsOutdated reports whether the last read has found the file unusable beyond its grace period. Lookup then finds no token.
-func (s *TokenStore) IsOutdated() bool {
-	failure := s.byDigest.failure.Load()
-	return failure != nil && failure.valueAge > tokensGracePeriod
-}
+func (s *TokenStore) IsOutdated() bool { return s.byDigest.checkAge() != nil }
 
 // CheckFile returns the error of the last read of the file. It starts the next
 // read if that is due, but does not wait for it, so a heartbeat may call it.

@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/process/signin"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -47,9 +48,12 @@ func IsFinalized(mirror Mirror) bool {
 }
 
 // authenticateSecret returns the identity and the grants of a secret.
-func (p Policy) authenticateSecret(_ context.Context, secret string) (actor string, _ []security.Grant, _ error) {
+func (p Policy) authenticateSecret(ctx context.Context, secret string) (actor string, _ []security.Grant, _ error) {
 	if secret == "" {
 		return "", nil, series.Errorf(series.CodeUnauthorized, "the request has no token: pass --token-file, or the header Authorization: Bearer TOKEN")
+	}
+	if p.Provider != nil && signin.IsProviderToken(secret) {
+		return p.Provider.Authenticate(ctx, secret)
 	}
 	token, err := p.findToken(secret)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/process/signin"
 )
 
 // Policy says how a server protects its listeners. The zero Policy accepts any
@@ -17,6 +18,8 @@ type Policy struct {
 	Tokens   *security.TokenStore
 	// Cluster has further tokens, and the revocations. It is nil in a process that is not part of a cluster.
 	Cluster Mirror
+	// Provider is nil unless the server is a node that accepts the users of an OpenID Connect provider.
+	Provider *signin.Provider
 	// Insecure permits any listener without them.
 	Insecure bool
 	// AllowedHosts has the further names, separated by commas, that a Host header may have without TLS.

@@ -6,6 +6,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/process/signin"
 )
 
 // rule says what a request needs.
@@ -48,6 +49,7 @@ var rules = addQueryRules(map[string]rule{
 	"GET /ping":            public,
 	"GET /v1/openapi.yaml": public,
 	"GET /{$}":             public, // The web page and its files contain no data.
+	signin.Path:            public,
 	"GET /assets/":         public,
 
 	pbconnect.RoutingServiceWatchRoutesProcedure: filtered(clients),

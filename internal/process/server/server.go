@@ -173,6 +173,9 @@ func (e *Environment) registerOperationalHandlers() {
 		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "phasordb_certificate_expiry_timestamp_seconds", Help: "The time at which this server's certificate expires."},
 			func() float64 { return float64(identity.Leaf().NotAfter.Unix()) })
 	}
+	if provider := e.Policy.Provider; provider != nil {
+		provider.Register(e.Mux)
+	}
 	e.Mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, e.metrics}, promhttp.HandlerOpts{}))
 	e.ExportMetrics(func(samples Samples) {
 		samples.AddFlag("ready", "1 once the server has started its role.", e.isReady.Load())

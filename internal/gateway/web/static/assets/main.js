@@ -1,27 +1,31 @@
-// The frame of the page: tabs, the health indicator and the token dialog.
+// The frame of the page: tabs and the health indicator.
 
-import { ApiError, describeError, fetchJson, getToken, setToken } from "./api.js";
+import { ApiError, describeError, fetchJson, getToken } from "./api.js";
 import { describeHealth, renderCluster, renderUnknownState } from "./cluster.js";
 import { createDevicesView } from "./devices.js";
-import { getDialog, getElement, getInput, setMessage } from "./dom.js";
+import { getElement, setMessage } from "./dom.js";
 import { createEventsView } from "./events.js";
 import { Explorer } from "./explorer.js";
 import { createFrequencyView } from "./frequency.js";
 import { createQualityView } from "./quality.js";
+import { completeSignIn, showTokenDialog } from "./signin.js";
 
 const CLUSTER_VIEW_POLL_MS = 500;
 const BACKGROUND_POLL_MS = 1000;
 // A node waits up to 1 s for unreachable servers. With the poll interval, this stays below 2 s.
 const LATE_REPLY_MS = 1200;
 const STATUS_TIMEOUT_MS = 10_000;
+const TOKEN_POLL_MS = 10_000;
+
+await completeSignIn();
 
 /** @type {Record<string, {openLocation(): unknown, cancelRequests(): void} | undefined>} By the ID of its element, which starts the URL's fragment. */
 const views = {
   explorer: new Explorer(), events: createEventsView(), frequency: createFrequencyView(), quality: createQualityView(), devices: createDevicesView(), cluster: undefined,
 };
-const tokenDialog = getDialog("token-dialog");
 let pollTimer = 0;
 let isPolling = false;
+let isStatusForbidden = false;
 // The times of the last status, and of the last one that was not stale.
 let lastReplyMs = NaN;
 let lastCurrentMs = NaN;
@@ -41,9 +45,27 @@ function showUnknownState() {
   renderUnknownState(isLastStale ? describeCurrentAge() : describeAge("reply", lastReplyMs));
 }
 
+/** @type {(error: unknown, ...codes: string[]) => boolean} */
+const hasCode = (error, ...codes) => error instanceof ApiError && codes.includes(error.code);
+
+/** @param {unknown} error */
+function askForToken(error) {
+  setHealth("Token needed", "warning");
+  showTokenDialog(getToken() && describeError(error));
+}
+
+/** Replaces pollStatus for a token with prefixes, which can read streams, but not the status. */
+async function pollToken() {
+  const error = await fetchJson("streams", { limit: 1 }).then(() => undefined, (error) => error);
+  if (hasCode(error, "unauthorized", "forbidden")) return askForToken(error);
+  getElement("health").hidden = getElement("cluster-tab").hidden = true;
+  if (!getElement("cluster").hidden) location.hash = "#explorer";
+  setTimeout(pollToken, TOKEN_POLL_MS);
+}
+
 async function pollStatus() {
   clearTimeout(pollTimer);
-  if (isPolling || document.hidden) return;
+  if (isPolling || isStatusForbidden || document.hidden) return;
   isPolling = true;
   const lateTimer = setInterval(showUnknownState, LATE_REPLY_MS);
   try {
@@ -55,12 +77,9 @@ async function pollStatus() {
     renderCluster(status, describeCurrentAge());
   } catch (error) {
     setMessage("cluster-error", describeError(error));
-    if (error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code)) {
-      setHealth("Token needed", "warning");
-      setMessage("token-error", getToken() && describeError(error));
-      tokenDialog.showModal();
-      return;
-    }
+    if (hasCode(error, "unauthorized")) return askForToken(error);
+    isStatusForbidden = hasCode(error, "forbidden");
+    if (isStatusForbidden) return void pollToken();
     showUnknownState();
   } finally {
     clearInterval(lateTimer);
@@ -80,12 +99,6 @@ function showLocation() {
   pollStatus();
 }
 
-getElement("token-button").onclick = () => tokenDialog.showModal();
-tokenDialog.onclose = () => {
-  if (tokenDialog.returnValue !== "save") return;
-  setToken(getInput("token").value.trim());
-  location.reload(); // The URL holds the state, and no data of the previous token remains.
-};
 document.addEventListener("visibilitychange", pollStatus);
 window.addEventListener("hashchange", showLocation);
 showLocation();

@@ -1,0 +1,86 @@
+package security
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestParsePrefixes(t *testing.T) {
+	actual, err := ParsePrefixes([]string{"north::", "grid/sub7", "grid/sub7/pmu/", "grid/sub70/"})
+	require.NoError(t, err)
+	require.Equal(t, Prefixes{"grid/sub7/", "grid/sub70/", "north::"}, actual)
+	for _, invalid := range []string{"", " a/", "a/*", "a\n/", "\xff", strings.Repeat("a", maxPrefixBytes)} {
+		_, err := ParsePrefixes([]string{"b/", invalid})
+		require.Error(t, err, "%.10q", invalid)
+	}
+}
+
+func TestCheckChange(t *testing.T) {
+	prefixes, otherID := Prefixes{"a/", "k::"}, series.IDFromName("b/x")
+	for _, stream := range []series.Stream{
+		series.Named("a/x"), series.Named("k::x"), series.Named("a/x@" + series.IDFromName("a/x").String()),
+		{ID: series.LiteralID("k::x"), Name: "k::x"}, {ID: series.LiteralID("a/x@" + otherID.String()), Name: "a/x@" + otherID.String()},
+	} {
+		require.NoError(t, prefixes.CheckChange(stream))
+	}
+	for _, stream := range []series.Stream{
+		series.Named("a"), series.Named("k/x"), series.Named("j::a/x"), series.Named("a/x@" + otherID.String()),
+		{ID: otherID, Name: "a/x"}, {ID: series.LiteralID("j::a/x"), Name: "j::a/x"},
+	} {
+		require.True(t, series.HasCode(prefixes.CheckChange(stream), series.CodeForbidden), stream.Name)
+	}
+}
+
+func TestGrantsKeepTheirOwnPrefixes(t *testing.T) {
+	caller := Caller{Grants: []Grant{
+		{[]Scope{ScopeRead}, Prefixes{"a/", "b/x/"}}, {[]Scope{ScopeWrite}, Prefixes{"a/x/", "b/", "c/"}}, {[]Scope{ScopeDelete}, Prefixes{"d/"}},
+	}}
+	actual, err := caller.FindReadablePrefixes(ScopeWrite)
+	require.NoError(t, err)
+	require.Equal(t, Prefixes{"a/x/", "b/x/"}, actual)
+	_, err = caller.FindReadablePrefixes(ScopeDelete)
+	require.ErrorContains(t, err, "no common prefix")
+	require.ErrorContains(t, caller.RequireScope(ScopeRead), "limited to prefixes")
+
+	caller.Grants = append(caller.Grants, Grant{Scopes: []Scope{ScopeRead}})
+	require.NoError(t, caller.RequireScope(ScopeRead))
+	actual, err = caller.FindReadablePrefixes(ScopeDelete)
+	require.NoError(t, err)
+	require.Equal(t, Prefixes{"d/"}, actual)
+}
+
+func TestReleasedServerFindsNoLimitedToken(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.json")
+	addToken := func(name string, prefixes Prefixes, lifetime time.Duration) {
+		token, _, err := NewToken(name, Grant{[]Scope{ScopeRead}, prefixes}, lifetime)
+		require.NoError(t, err)
+		require.NoError(t, AddToken(path, token))
+	}
+	addToken("prefix", Prefixes{"a/"}, 0)
+	addToken("expiry", nil, time.Hour)
+	addToken("full", nil, 0)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var released struct { // Release 0.4.0 decodes these fields.
+		Version int
+		Tokens  []struct{ Name string }
+	}
+	require.NoError(t, json.Unmarshal(content, &released))
+	require.Equal(t, 1, released.Version)
+	require.Equal(t, []struct{ Name string }{{"full"}}, released.Tokens)
+	tokens, err := ListTokens(path)
+	require.NoError(t, err)
+	require.Len(t, tokens, 3)
+
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(content), `"name": "full",`, `"name": "full", "prefixes": ["a/"],`, 1)), 0o600))
+	_, err = ListTokens(path)
+	require.ErrorContains(t, err, "expected it in limited_tokens")
+}

@@ -1,0 +1,93 @@
+package signin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Path serves the authorization code flow of the web page. The page keeps the state and the PKCE verifier. The node
+// redeems the code, so the provider needs no CORS setting, and the client's secret stays on the node.
+const Path = "/v1/sign-in"
+
+const maxFormBytes = 16 << 10
+
+// Register adds Path to mux.
+func (p *Provider) Register(mux *http.ServeMux) {
+	mux.Handle("GET "+Path, newHandler(p.describeAuthorization))
+	mux.Handle("POST "+Path, http.MaxBytesHandler(newHandler(p.redeemCode), maxFormBytes))
+}
+
+func newHandler(handle func(*http.Request) (map[string]string, error)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Cache-Control", "no-store")
+		if reply, err := handle(request); err != nil {
+			httpreply.WriteRequestError(response, request, err)
+		} else {
+			httpreply.WriteJSON(response, http.StatusOK, reply)
+		}
+	}
+}
+
+func (p *Provider) newOAuthConfig(redirectURL string) (*oauth2.Config, error) {
+	provider, groups, err := p.getState()
+	if err != nil {
+		return nil, err
+	}
+	config := &oauth2.Config{
+		ClientID: p.clientID, ClientSecret: p.clientSecret, Endpoint: provider.Endpoint(), RedirectURL: redirectURL,
+		Scopes: append([]string{oidc.ScopeOpenID}, groups.RequestedScopes...),
+	}
+	if p.clientSecret == "" {
+		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
+	return config, nil
+}
+
+// describeAuthorization returns the URL to which the page adds its state, its challenge and its own URL.
+func (p *Provider) describeAuthorization(*http.Request) (map[string]string, error) {
+	config, err := p.newOAuthConfig("")
+	if err != nil {
+		return nil, err
+	}
+	if !isProtectedURL(config.Endpoint.AuthURL) {
+		return nil, series.Errorf(series.CodeUnavailable, "the provider has authorization_endpoint=%.128q, expected an https URL", config.Endpoint.AuthURL)
+	}
+	return map[string]string{"authorization_url": config.AuthCodeURL("")}, nil
+}
+
+// redeemCode returns the ID token of a user who has a grant.
+func (p *Provider) redeemCode(request *http.Request) (map[string]string, error) {
+	for _, name := range []string{"code", "code_verifier", "redirect_uri"} {
+		if request.PostFormValue(name) == "" {
+			return nil, series.Errorf(series.CodeInvalid, "the form has no field %s, or more than %d bytes", name, maxFormBytes)
+		}
+	}
+	config, err := p.newOAuthConfig(request.PostFormValue("redirect_uri"))
+	if err != nil {
+		return nil, err
+	}
+	if !p.exchangeLimiter.Allow() {
+		return nil, series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d sign-ins per second", maxExchangeRate)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), providerTimeout)
+	defer cancel()
+	tokens, err := config.Exchange(ctx, request.PostFormValue("code"), oauth2.VerifierOption(request.PostFormValue("code_verifier")))
+	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" {
+		return nil, series.Errorf(series.CodeUnauthorized, "the provider has refused the sign-in: %.64s: %.256s", refusal.ErrorCode, refusal.ErrorDescription)
+	}
+	if err != nil {
+		return nil, series.Errorf(series.CodeUnavailable, "redeem the code at the provider: %.256s", err.Error())
+	}
+	secret, _ := tokens.Extra("id_token").(string)
+	if _, _, err := p.Authenticate(ctx, secret); err != nil {
+		return nil, err
+	}
+	return map[string]string{"token": secret}, nil
+}
