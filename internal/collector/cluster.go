@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,6 +21,9 @@ const (
 	minWriterBytes       = 8 << 20
 	maxWriterBytes       = 64 << 20
 	maxConcurrentClaims  = 64
+	// Each separate writer has its own connections. After separateClaimTimeout, an unavailable range lets other claims proceed.
+	maxSeparateWriters   = 4
+	separateClaimTimeout = 5 * time.Second
 )
 
 // Store is the database of a Collector. It needs only the scope write.
@@ -47,6 +51,9 @@ type Cluster struct {
 	client      *client.Client
 	writer      *client.Writer
 	claims      *semaphore.Weighted
+
+	hasForbiddenClaim atomic.Bool
+	separateWriters   *semaphore.Weighted
 }
 
 // Connect implements Store.
@@ -54,6 +61,7 @@ func (c *Cluster) Connect(ctx context.Context) (err error) {
 	if c.client, err = c.Dial(ctx); err == nil {
 		bufferBytes := min(max(int64(c.DeviceCount)*writerBytesPerDevice, minWriterBytes), maxWriterBytes)
 		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: bufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
+		c.separateWriters = semaphore.NewWeighted(maxSeparateWriters)
 		c.isConnected.Store(true)
 	}
 	return err
@@ -61,10 +69,7 @@ func (c *Cluster) Connect(ctx context.Context) (err error) {
 
 // ClaimStreams implements Store.
 func (c *Cluster) ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
-	ack, err := c.writer.CreateStreams(ctx, streams...)
-	if err == nil {
-		err = ack.Wait(ctx)
-	}
+	err := c.createStreams(ctx, streams)
 	if err == nil {
 		err = c.claims.Acquire(ctx, 1)
 	}
@@ -81,6 +86,28 @@ func (c *Cluster) ClaimStreams(ctx context.Context, streams []series.Stream) ([]
 		return nil, fmt.Errorf("stream %q was deleted just after its creation", streams[index].Name)
 	}
 	return stored, err
+}
+
+// createStreams stops using the shared writer after a device outside the prefixes of the token, because
+// each refusal fails all pending writes of its writer to that node, and the sender repeats the claim every second.
+func (c *Cluster) createStreams(ctx context.Context, streams []series.Stream) error {
+	writer := c.writer
+	if c.hasForbiddenClaim.Load() {
+		if err := c.separateWriters.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer c.separateWriters.Release(1)
+		writer = c.client.NewWriter(client.WriterOptions{RetryTimeout: separateClaimTimeout})
+		defer writer.Close()
+	}
+	ack, err := writer.CreateStreams(ctx, streams...)
+	if err == nil {
+		err = ack.Wait(ctx)
+	}
+	if series.HasCode(err, series.CodeForbidden) {
+		c.hasForbiddenClaim.Store(true)
+	}
+	return err
 }
 
 // OpenStreams implements Store.

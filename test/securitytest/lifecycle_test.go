@@ -4,11 +4,13 @@ package securitytest
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,6 +64,26 @@ func (c *securedCluster) requireEnd(t *testing.T, secret string, end func()) {
 	}
 	requireCode(t, series.CodeUnauthorized, err)
 	c.waitForStatus(t, secret, isUnauthorized)
+}
+
+// testTakeover reads streams whose names are only in the journal of a failed node.
+func (c *securedCluster) testTakeover(t *testing.T) {
+	s := c.openSession(t, c.runTokenCommand(t, "create", "west", "--scope", "read", "--prefix", "west/a"))
+	target := "GET /v1/latest?"
+	for index := range 16 {
+		for _, prefix := range []string{"west/a/", "west/b/"} {
+			stream := series.Named(fmt.Sprint(prefix, index))
+			require.NoError(t, c.admin.writePoint(t.Context(), stream, firstTime, 1))
+			target += "&id=" + stream.ID.String()
+		}
+	}
+	expected := s.requireStatus(t, 200, target, "")
+	require.Equal(t, 16, strings.Count(expected, fmt.Sprint(firstTime)))
+	failed := c.ListNames(localcluster.RoleNode)[1]
+	c.Apply(c.Kill, failed)
+	require.Equal(t, expected, s.requireStatus(t, 200, target, ""))
+	c.Apply(c.Restart, failed)
+	require.NoError(t, c.WaitUntilReady(t.Context()))
 }
 
 func (c *securedCluster) testEndOfTokens(t *testing.T) {
