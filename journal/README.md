@@ -120,6 +120,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 ### Operations
 
 - [TLS, tokens and the guard](decisions/security.md)
+- [Tokens for one substation, revocation without files, and sign-in](decisions/prefixes-and-sign-in.md)
 - [Where the audit log lives, and who writes it](decisions/audit-log.md)
 - [What the status knows about servers that are gone](decisions/status-registry.md)
 - [The history of cluster events](decisions/cluster-events.md)
