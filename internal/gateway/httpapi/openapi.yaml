@@ -846,6 +846,35 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Status'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/sign-in:
+    get:
+      operationId: beginSignIn
+      summary: The authorization URL of the node's OpenID Connect provider, or 404 without one
+      security: []
+      responses:
+        '200':
+          description: The caller adds state, redirect_uri and a PKCE challenge.
+          content:
+            application/json: {schema: {type: object, required: [authorization_url], properties: {authorization_url: {type: string}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: completeSignIn
+      summary: Redeem an authorization code at the provider
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [code, code_verifier, redirect_uri]
+              properties: {code: {type: string}, code_verifier: {type: string}, redirect_uri: {type: string}}
+      responses:
+        '200':
+          description: The ID token of a user who has a grant.
+          content:
+            application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v2/write:
     post:
       operationId: writeLineProtocol
