@@ -50,12 +50,15 @@ func scanWithWarnings[T any](ctx context.Context, c *Client, run func(context.Co
 	return func(yield func(Part[T], error) bool) {
 		executor, lastIndex := c.NewExecutor(), 0
 		takeWarnings := executor.CollectWarnings()
+		executor.WatchExpiry()
 		for part, err := range scanResult(ctx, func(ctx context.Context) (query.Result[Part[T]], error) { return run(ctx, executor) }) {
 			if part.Warnings, lastIndex = takeWarnings(), part.StreamIndex; !yield(part, err) || err != nil {
 				return
 			}
 		}
-		if warnings := takeWarnings(); warnings != nil {
+		if err := executor.CheckExpiry(ctx); err != nil {
+			yield(Part[T]{}, series.AsError(err))
+		} else if warnings := takeWarnings(); warnings != nil {
 			yield(Part[T]{StreamIndex: lastIndex, Warnings: warnings}, nil)
 		}
 	}

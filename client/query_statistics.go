@@ -42,7 +42,7 @@ func (c *Client) WindowsMany(ctx context.Context, ids []series.StreamID, interva
 // The warnings of the parts count the omitted samples.
 func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[Part[[]series.Window], error] {
 	if c.keepsFlaggedSamples || c.reader.Run != nil {
-		return c.reader.ScanWindows(ctx, ids, interval, width)
+		return c.reader.WithStatistics().ScanWindows(ctx, ids, interval, width)
 	}
 	plan := c.newPlan(ids, interval)
 	plan.Windows = &query.WindowRule{Width: width}

@@ -3,6 +3,7 @@ package series
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -21,13 +22,34 @@ const (
 
 // RetentionRule says how long the data of the streams is kept whose names start with Prefix. Of several rules, that with the longest prefix applies.
 type RetentionRule struct {
-	Prefix string `json:"prefix"`
+	Prefix string
 	// RawAge is the age at which points are deleted, or 0 to keep them.
-	RawAge time.Duration `json:"raw_age"`
+	RawAge time.Duration
 	// StatisticsWidth, unless 0, is the width of the windows whose statistics outlive the points. It divides a day.
-	StatisticsWidth time.Duration `json:"statistics_width"`
+	StatisticsWidth time.Duration
 	// StatisticsAge is the age at which those are deleted, or 0 to keep them.
-	StatisticsAge time.Duration `json:"statistics_age"`
+	StatisticsAge time.Duration
+}
+
+// encodedRule is the JSON form of a RetentionRule, whose durations are nanoseconds.
+type encodedRule struct {
+	Prefix          string `json:"prefix"`
+	RawAge          int64  `json:"raw_age"`
+	StatisticsWidth int64  `json:"statistics_width"`
+	StatisticsAge   int64  `json:"statistics_age"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (r RetentionRule) MarshalJSON() ([]byte, error) {
+	return json.Marshal(encodedRule{r.Prefix, int64(r.RawAge), int64(r.StatisticsWidth), int64(r.StatisticsAge)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *RetentionRule) UnmarshalJSON(data []byte) error {
+	var encoded encodedRule
+	err := json.Unmarshal(data, &encoded)
+	*r = RetentionRule{encoded.Prefix, time.Duration(encoded.RawAge), time.Duration(encoded.StatisticsWidth), time.Duration(encoded.StatisticsAge)}
+	return err
 }
 
 // Validate returns an error with CodeInvalid that names the field.

@@ -23,8 +23,10 @@ type ClusterStatus struct {
 	FinalizationPending bool `json:"finalization_pending"`
 	// FinalizationHeld is true if an operator has put the automatic finalization on hold.
 	FinalizationHeld bool `json:"finalization_held"`
-	// Retention is the age in nanoseconds at which points are deleted, or 0 if they are kept.
+	// Retention is the raw age in nanoseconds of the rule of the empty prefix, if that has no statistics, or 0.
 	Retention int64 `json:"retention"`
+	// RetentionRules has all rules, in the order of their prefixes.
+	RetentionRules []RetentionRule `json:"retention_rules,omitzero"`
 	// UndoPeriod is the time in nanoseconds for which a deletion can be undone.
 	UndoPeriod   int64               `json:"undo_period"`
 	Ranges       RangeCounts         `json:"ranges"`

@@ -13,6 +13,7 @@ const (
 	WarningMeanOmitted     WarningCode = "mean_omitted"     // Windows of an angle have no mean, because it would read too many points.
 	WarningPartialSnapshot WarningCode = "partial_snapshot" // The interval exceeds that of the snapshot.
 	WarningConflicts       WarningCode = "conflicts"        // Runs have different values at some times, of which the result has the preferred one.
+	WarningExpired         WarningCode = "expired"          // The result lacks data that a retention rule has removed.
 	WarningTagsChanged     WarningCode = "tags_changed"     // A stream counts as changed because of its tags.
 )
 

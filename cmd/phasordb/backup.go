@@ -109,7 +109,10 @@ func reportRestore(ctx context.Context, objects objectstore.Store, result *resto
 	for _, risk := range result.Risks {
 		fmt.Println("Acknowledged writes may be missing:", risk)
 	}
-	if previous := result.DisabledRetention; previous != 0 {
+	if result.Base.Settings.RetentionRules != "" && len(result.DisabledRules) > 0 {
+		fmt.Println("Retention is off, because a later change of it may be lost. These are its last known rules:")
+		_ = printRetentionRules(result.DisabledRules, nil) // The restore has succeeded.
+	} else if previous := result.DisabledRetention; previous != 0 {
 		fmt.Printf("Retention is off, because a later change of it may be lost. Its last known value is %s.\n", textformat.FormatDuration(previous))
 	}
 	if len(result.Risks) > 0 || len(result.Base.Replicas) == 0 {

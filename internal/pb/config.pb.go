@@ -232,12 +232,14 @@ func (x *ClusterConfig) GetPromotions() []uint64 {
 
 // Key "settings". An absent key has the zero values.
 type SettingsRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`                       // In nanoseconds, or 0 to keep all points.
-	UndoPeriod    int64                  `protobuf:"varint,2,opt,name=undo_period,json=undoPeriod,proto3" json:"undo_period,omitempty"`   // In nanoseconds, 0 for the default, or -1 for none. Since format version 2.
-	FormerNames   []byte                 `protobuf:"bytes,3,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // Format version 5. See docs/internals/names.md.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Retention   int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`                       // In nanoseconds, or 0 to keep all points.
+	UndoPeriod  int64                  `protobuf:"varint,2,opt,name=undo_period,json=undoPeriod,proto3" json:"undo_period,omitempty"`   // In nanoseconds, 0 for the default, or -1 for none. Since format version 2.
+	FormerNames []byte                 `protobuf:"bytes,3,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // Format version 5. See docs/internals/names.md.
+	// A RetentionRuleList with all rules but the one that `retention` stands for. Format version 5.
+	RetentionRules []byte `protobuf:"bytes,4,opt,name=retention_rules,json=retentionRules,proto3" json:"retention_rules,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SettingsRecord) Reset() {
@@ -287,6 +289,13 @@ func (x *SettingsRecord) GetUndoPeriod() int64 {
 func (x *SettingsRecord) GetFormerNames() []byte {
 	if x != nil {
 		return x.FormerNames
+	}
+	return nil
+}
+
+func (x *SettingsRecord) GetRetentionRules() []byte {
+	if x != nil {
+		return x.RetentionRules
 	}
 	return nil
 }
@@ -1161,12 +1170,13 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x12migrated_epoch_sum\x18\v \x01(\x04R\x10migratedEpochSum\x12\x1e\n" +
 	"\n" +
 	"promotions\x18\x14 \x03(\x06R\n" +
-	"promotions\"r\n" +
+	"promotions\"\x9b\x01\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +
 	"undoPeriod\x12!\n" +
-	"\fformer_names\x18\x03 \x01(\fR\vformerNames\"b\n" +
+	"\fformer_names\x18\x03 \x01(\fR\vformerNames\x12'\n" +
+	"\x0fretention_rules\x18\x04 \x01(\fR\x0eretentionRules\"b\n" +
 	"\x0fStoreListRecord\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x01 \x01(\x04R\tjoinCount\x120\n" +

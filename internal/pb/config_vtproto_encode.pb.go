@@ -139,6 +139,13 @@ func (m *SettingsRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RetentionRules) > 0 {
+		i -= len(m.RetentionRules)
+		copy(dAtA[i:], m.RetentionRules)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetentionRules)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.FormerNames) > 0 {
 		i -= len(m.FormerNames)
 		copy(dAtA[i:], m.FormerNames)
@@ -868,6 +875,10 @@ func (m *SettingsRecord) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndoPeriod))
 	}
 	l = len(m.FormerNames)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RetentionRules)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}

@@ -77,6 +77,7 @@ const (
 	QueryRequest_Describe_SUBJECT_METADATA      QueryRequest_Describe_Subject = 0 // Page.stream. It ignores the interval.
 	QueryRequest_Describe_SUBJECT_CONFLICTS     QueryRequest_Describe_Subject = 1 // Page.conflicts.
 	QueryRequest_Describe_SUBJECT_HAS_CONFLICTS QueryRequest_Describe_Subject = 2 // Page.has_conflicts.
+	QueryRequest_Describe_SUBJECT_STATISTICS    QueryRequest_Describe_Subject = 3 // Page.statistics.
 )
 
 // Enum value maps for QueryRequest_Describe_Subject.
@@ -85,11 +86,13 @@ var (
 		0: "SUBJECT_METADATA",
 		1: "SUBJECT_CONFLICTS",
 		2: "SUBJECT_HAS_CONFLICTS",
+		3: "SUBJECT_STATISTICS",
 	}
 	QueryRequest_Describe_Subject_value = map[string]int32{
 		"SUBJECT_METADATA":      0,
 		"SUBJECT_CONFLICTS":     1,
 		"SUBJECT_HAS_CONFLICTS": 2,
+		"SUBJECT_STATISTICS":    3,
 	}
 )
 
@@ -187,6 +190,9 @@ type QueryRequest struct {
 	StatusMask uint32 `protobuf:"varint,9,opt,name=status_mask,json=statusMask,proto3" json:"status_mask,omitempty"`
 	// With it, an uncertain status stream fails the call instead.
 	RequiresCertainStatus bool `protobuf:"varint,10,opt,name=requires_certain_status,json=requiresCertainStatus,proto3" json:"requires_certain_status,omitempty"`
+	// Windows then include the statistics that a retention rule has kept of expired points. They fail with "invalid" if a bound of a window
+	// divides those. With Nearest.ignores_value, the searches for the first and the last time include them too.
+	UsesStatistics bool `protobuf:"varint,16,opt,name=uses_statistics,json=usesStatistics,proto3" json:"uses_statistics,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*QueryRequest_Raw_
@@ -262,6 +268,13 @@ func (x *QueryRequest) GetStatusMask() uint32 {
 func (x *QueryRequest) GetRequiresCertainStatus() bool {
 	if x != nil {
 		return x.RequiresCertainStatus
+	}
+	return false
+}
+
+func (x *QueryRequest) GetUsesStatistics() bool {
+	if x != nil {
+		return x.UsesStatistics
 	}
 	return false
 }
@@ -498,6 +511,9 @@ type Page struct {
 	StatusUse     Page_StatusUse `protobuf:"varint,11,opt,name=status_use,json=statusUse,proto3,enum=phasordb.v1.Page_StatusUse" json:"status_use,omitempty"`
 	IsFlagged     *bool          `protobuf:"varint,12,opt,name=is_flagged,json=isFlagged,proto3,oneof" json:"is_flagged,omitempty"` // For Nearest with a status_mask, if there is a status word at the time of the point.
 	Changes       []*Interval    `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If set, the page lacks data before this time, which a retention rule has removed from the stream or its status stream.
+	ExpiredBefore *int64          `protobuf:"fixed64,16,opt,name=expired_before,json=expiredBefore,proto3,oneof" json:"expired_before,omitempty"`
+	Statistics    *KeptStatistics `protobuf:"bytes,17,opt,name=statistics,proto3" json:"statistics,omitempty"` // Absent if the stream has none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +639,81 @@ func (x *Page) GetChanges() []*Interval {
 	return nil
 }
 
+func (x *Page) GetExpiredBefore() int64 {
+	if x != nil && x.ExpiredBefore != nil {
+		return *x.ExpiredBefore
+	}
+	return 0
+}
+
+func (x *Page) GetStatistics() *KeptStatistics {
+	if x != nil {
+		return x.Statistics
+	}
+	return nil
+}
+
+// The statistics of the expired points of a stream.
+type KeptStatistics struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Interval              `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`    // It covers all of them.
+	Width         int64                  `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"` // Windows are exact if their bounds are multiples of it.
+	Block         []byte                 `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`  // The rollups that overlap the target's interval, as in tree storage.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptStatistics) Reset() {
+	*x = KeptStatistics{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptStatistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptStatistics) ProtoMessage() {}
+
+func (x *KeptStatistics) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptStatistics.ProtoReflect.Descriptor instead.
+func (*KeptStatistics) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeptStatistics) GetSpan() *Interval {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *KeptStatistics) GetWidth() int64 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
+}
+
+func (x *KeptStatistics) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
 // Consecutive times at which the same runs have different values.
 type Conflict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +726,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	mi := &file_phasordb_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +738,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	mi := &file_phasordb_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +751,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Conflict) GetInterval() *Interval {
@@ -697,7 +788,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[5]
+	mi := &file_phasordb_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +800,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[5]
+	mi := &file_phasordb_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +813,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Warning) GetCode() string {
@@ -769,7 +860,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[6]
+	mi := &file_phasordb_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +872,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[6]
+	mi := &file_phasordb_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +885,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetCount() uint32 {
@@ -856,7 +947,7 @@ type WindowColumns struct {
 
 func (x *WindowColumns) Reset() {
 	*x = WindowColumns{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[7]
+	mi := &file_phasordb_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +959,7 @@ func (x *WindowColumns) String() string {
 func (*WindowColumns) ProtoMessage() {}
 
 func (x *WindowColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[7]
+	mi := &file_phasordb_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +972,7 @@ func (x *WindowColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowColumns.ProtoReflect.Descriptor instead.
 func (*WindowColumns) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WindowColumns) GetStart() []int64 {
@@ -959,7 +1050,7 @@ type Excursion struct {
 
 func (x *Excursion) Reset() {
 	*x = Excursion{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[8]
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1062,7 @@ func (x *Excursion) String() string {
 func (*Excursion) ProtoMessage() {}
 
 func (x *Excursion) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[8]
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1075,7 @@ func (x *Excursion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excursion.ProtoReflect.Descriptor instead.
 func (*Excursion) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Excursion) GetFirst() int64 {
@@ -1029,7 +1120,7 @@ type CompletenessReport struct {
 
 func (x *CompletenessReport) Reset() {
 	*x = CompletenessReport{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1132,7 @@ func (x *CompletenessReport) String() string {
 func (*CompletenessReport) ProtoMessage() {}
 
 func (x *CompletenessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1145,7 @@ func (x *CompletenessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletenessReport.ProtoReflect.Descriptor instead.
 func (*CompletenessReport) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompletenessReport) GetExpected() uint64 {
@@ -1124,7 +1215,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1227,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1240,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListStreamsRequest) GetRanges() []uint32 {
@@ -1248,7 +1339,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1351,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1364,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -1315,7 +1406,7 @@ type TagComparison struct {
 
 func (x *TagComparison) Reset() {
 	*x = TagComparison{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1418,7 @@ func (x *TagComparison) String() string {
 func (*TagComparison) ProtoMessage() {}
 
 func (x *TagComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1431,7 @@ func (x *TagComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagComparison.ProtoReflect.Descriptor instead.
 func (*TagComparison) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TagComparison) GetKey() string {
@@ -1374,7 +1465,7 @@ type MeasureSnapshotRequest struct {
 
 func (x *MeasureSnapshotRequest) Reset() {
 	*x = MeasureSnapshotRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1477,7 @@ func (x *MeasureSnapshotRequest) String() string {
 func (*MeasureSnapshotRequest) ProtoMessage() {}
 
 func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1490,7 @@ func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*MeasureSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MeasureSnapshotRequest) GetSnapshot() uint64 {
@@ -1426,7 +1517,7 @@ type QueryRequest_Target struct {
 
 func (x *QueryRequest_Target) Reset() {
 	*x = QueryRequest_Target{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1529,7 @@ func (x *QueryRequest_Target) String() string {
 func (*QueryRequest_Target) ProtoMessage() {}
 
 func (x *QueryRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1573,7 @@ type QueryRequest_Raw struct {
 
 func (x *QueryRequest_Raw) Reset() {
 	*x = QueryRequest_Raw{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1585,7 @@ func (x *QueryRequest_Raw) String() string {
 func (*QueryRequest_Raw) ProtoMessage() {}
 
 func (x *QueryRequest_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1639,7 @@ type QueryRequest_Windows struct {
 
 func (x *QueryRequest_Windows) Reset() {
 	*x = QueryRequest_Windows{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1651,7 @@ func (x *QueryRequest_Windows) String() string {
 func (*QueryRequest_Windows) ProtoMessage() {}
 
 func (x *QueryRequest_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1708,7 @@ type QueryRequest_Nearest struct {
 
 func (x *QueryRequest_Nearest) Reset() {
 	*x = QueryRequest_Nearest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1720,7 @@ func (x *QueryRequest_Nearest) String() string {
 func (*QueryRequest_Nearest) ProtoMessage() {}
 
 func (x *QueryRequest_Nearest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1774,7 @@ type QueryRequest_Excursions struct {
 
 func (x *QueryRequest_Excursions) Reset() {
 	*x = QueryRequest_Excursions{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1786,7 @@ func (x *QueryRequest_Excursions) String() string {
 func (*QueryRequest_Excursions) ProtoMessage() {}
 
 func (x *QueryRequest_Excursions) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1840,7 @@ type QueryRequest_Completeness struct {
 
 func (x *QueryRequest_Completeness) Reset() {
 	*x = QueryRequest_Completeness{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1852,7 @@ func (x *QueryRequest_Completeness) String() string {
 func (*QueryRequest_Completeness) ProtoMessage() {}
 
 func (x *QueryRequest_Completeness) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1891,7 @@ type QueryRequest_Describe struct {
 
 func (x *QueryRequest_Describe) Reset() {
 	*x = QueryRequest_Describe{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[20]
+	mi := &file_phasordb_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1903,7 @@ func (x *QueryRequest_Describe) String() string {
 func (*QueryRequest_Describe) ProtoMessage() {}
 
 func (x *QueryRequest_Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[20]
+	mi := &file_phasordb_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1936,7 @@ type QueryRequest_Changes struct {
 
 func (x *QueryRequest_Changes) Reset() {
 	*x = QueryRequest_Changes{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[21]
+	mi := &file_phasordb_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1948,7 @@ func (x *QueryRequest_Changes) String() string {
 func (*QueryRequest_Changes) ProtoMessage() {}
 
 func (x *QueryRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[21]
+	mi := &file_phasordb_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1984,7 @@ type QueryRequest_Windows_Band struct {
 
 func (x *QueryRequest_Windows_Band) Reset() {
 	*x = QueryRequest_Windows_Band{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[22]
+	mi := &file_phasordb_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1996,7 @@ func (x *QueryRequest_Windows_Band) String() string {
 func (*QueryRequest_Windows_Band) ProtoMessage() {}
 
 func (x *QueryRequest_Windows_Band) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[22]
+	mi := &file_phasordb_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2036,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[23]
+	mi := &file_phasordb_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2048,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[23]
+	mi := &file_phasordb_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2061,7 @@ func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletenessReport_Gap.ProtoReflect.Descriptor instead.
 func (*CompletenessReport_Gap) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9, 0}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *CompletenessReport_Gap) GetInterval() *Interval {
@@ -1991,7 +2082,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xe9\r\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xaa\x0e\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -2000,7 +2091,8 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\vstatus_mask\x18\t \x01(\rR\n" +
 	"statusMask\x126\n" +
 	"\x17requires_certain_status\x18\n" +
-	" \x01(\bR\x15requiresCertainStatus\x121\n" +
+	" \x01(\bR\x15requiresCertainStatus\x12'\n" +
+	"\x0fuses_statistics\x18\x10 \x01(\bR\x0eusesStatistics\x121\n" +
 	"\x03raw\x18\x03 \x01(\v2\x1d.phasordb.v1.QueryRequest.RawH\x00R\x03raw\x12=\n" +
 	"\awindows\x18\x04 \x01(\v2!.phasordb.v1.QueryRequest.WindowsH\x00R\awindows\x12=\n" +
 	"\anearest\x18\x05 \x01(\v2!.phasordb.v1.QueryRequest.NearestH\x00R\anearest\x12F\n" +
@@ -2041,13 +2133,14 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x12uses_stored_values\x18\x04 \x01(\bR\x10usesStoredValues\x1a=\n" +
 	"\fCompleteness\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x19\n" +
-	"\bmax_gaps\x18\x02 \x01(\rR\amaxGaps\x1a\xa3\x01\n" +
+	"\bmax_gaps\x18\x02 \x01(\rR\amaxGaps\x1a\xbb\x01\n" +
 	"\bDescribe\x12D\n" +
-	"\asubject\x18\x01 \x01(\x0e2*.phasordb.v1.QueryRequest.Describe.SubjectR\asubject\"Q\n" +
+	"\asubject\x18\x01 \x01(\x0e2*.phasordb.v1.QueryRequest.Describe.SubjectR\asubject\"i\n" +
 	"\aSubject\x12\x14\n" +
 	"\x10SUBJECT_METADATA\x10\x00\x12\x15\n" +
 	"\x11SUBJECT_CONFLICTS\x10\x01\x12\x19\n" +
-	"\x15SUBJECT_HAS_CONFLICTS\x10\x02\x1a\x1f\n" +
+	"\x15SUBJECT_HAS_CONFLICTS\x10\x02\x12\x16\n" +
+	"\x12SUBJECT_STATISTICS\x10\x03\x1a\x1f\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05sinceB\x06\n" +
 	"\x04kind\"Y\n" +
@@ -2055,7 +2148,7 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\"]\n" +
 	"\rQueryResponse\x12'\n" +
 	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\x12#\n" +
-	"\rname_features\x18\x02 \x01(\rR\fnameFeatures\"\x95\x06\n" +
+	"\rname_features\x18\x02 \x01(\rR\fnameFeatures\"\x91\a\n" +
 	"\x04Page\x123\n" +
 	"\tremainder\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\tremainder\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.phasordb.v1.ChunkR\x06chunks\x124\n" +
@@ -2074,13 +2167,22 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"status_use\x18\v \x01(\x0e2\x1b.phasordb.v1.Page.StatusUseR\tstatusUse\x12\"\n" +
 	"\n" +
 	"is_flagged\x18\f \x01(\bH\x00R\tisFlagged\x88\x01\x01\x12/\n" +
-	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"x\n" +
+	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\x12*\n" +
+	"\x0eexpired_before\x18\x10 \x01(\x10H\x01R\rexpiredBefore\x88\x01\x01\x12;\n" +
+	"\n" +
+	"statistics\x18\x11 \x01(\v2\x1b.phasordb.v1.KeptStatisticsR\n" +
+	"statistics\"x\n" +
 	"\tStatusUse\x12\x1a\n" +
 	"\x16STATUS_USE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STATUS_USE_IGNORED\x10\x01\x12\x1f\n" +
 	"\x1bSTATUS_USE_NO_STATUS_STREAM\x10\x02\x12\x16\n" +
 	"\x12STATUS_USE_APPLIED\x10\x03B\r\n" +
-	"\v_is_flagged\"g\n" +
+	"\v_is_flaggedB\x11\n" +
+	"\x0f_expired_before\"g\n" +
+	"\x0eKeptStatistics\x12)\n" +
+	"\x04span\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\x04span\x12\x14\n" +
+	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x14\n" +
+	"\x05block\x18\x03 \x01(\fR\x05block\"g\n" +
 	"\bConflict\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
@@ -2181,7 +2283,7 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(QueryRequest_Describe_Subject)(0),  // 1: phasordb.v1.QueryRequest.Describe.Subject
@@ -2190,80 +2292,83 @@ var file_phasordb_v1_query_proto_goTypes = []any{
 	(*DescribeDeclarationsRequest)(nil), // 4: phasordb.v1.DescribeDeclarationsRequest
 	(*QueryResponse)(nil),               // 5: phasordb.v1.QueryResponse
 	(*Page)(nil),                        // 6: phasordb.v1.Page
-	(*Conflict)(nil),                    // 7: phasordb.v1.Conflict
-	(*Warning)(nil),                     // 8: phasordb.v1.Warning
-	(*Chunk)(nil),                       // 9: phasordb.v1.Chunk
-	(*WindowColumns)(nil),               // 10: phasordb.v1.WindowColumns
-	(*Excursion)(nil),                   // 11: phasordb.v1.Excursion
-	(*CompletenessReport)(nil),          // 12: phasordb.v1.CompletenessReport
-	(*ListStreamsRequest)(nil),          // 13: phasordb.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),         // 14: phasordb.v1.ListStreamsResponse
-	(*TagComparison)(nil),               // 15: phasordb.v1.TagComparison
-	(*MeasureSnapshotRequest)(nil),      // 16: phasordb.v1.MeasureSnapshotRequest
-	(*QueryRequest_Target)(nil),         // 17: phasordb.v1.QueryRequest.Target
-	(*QueryRequest_Raw)(nil),            // 18: phasordb.v1.QueryRequest.Raw
-	(*QueryRequest_Windows)(nil),        // 19: phasordb.v1.QueryRequest.Windows
-	(*QueryRequest_Nearest)(nil),        // 20: phasordb.v1.QueryRequest.Nearest
-	(*QueryRequest_Excursions)(nil),     // 21: phasordb.v1.QueryRequest.Excursions
-	(*QueryRequest_Completeness)(nil),   // 22: phasordb.v1.QueryRequest.Completeness
-	(*QueryRequest_Describe)(nil),       // 23: phasordb.v1.QueryRequest.Describe
-	(*QueryRequest_Changes)(nil),        // 24: phasordb.v1.QueryRequest.Changes
-	(*QueryRequest_Windows_Band)(nil),   // 25: phasordb.v1.QueryRequest.Windows.Band
-	(*CompletenessReport_Gap)(nil),      // 26: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 27: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 28: phasordb.v1.Interval
-	(*Stream)(nil),                      // 29: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 30: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 31: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 32: phasordb.v1.ListDeletionsResponse
+	(*KeptStatistics)(nil),              // 7: phasordb.v1.KeptStatistics
+	(*Conflict)(nil),                    // 8: phasordb.v1.Conflict
+	(*Warning)(nil),                     // 9: phasordb.v1.Warning
+	(*Chunk)(nil),                       // 10: phasordb.v1.Chunk
+	(*WindowColumns)(nil),               // 11: phasordb.v1.WindowColumns
+	(*Excursion)(nil),                   // 12: phasordb.v1.Excursion
+	(*CompletenessReport)(nil),          // 13: phasordb.v1.CompletenessReport
+	(*ListStreamsRequest)(nil),          // 14: phasordb.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),         // 15: phasordb.v1.ListStreamsResponse
+	(*TagComparison)(nil),               // 16: phasordb.v1.TagComparison
+	(*MeasureSnapshotRequest)(nil),      // 17: phasordb.v1.MeasureSnapshotRequest
+	(*QueryRequest_Target)(nil),         // 18: phasordb.v1.QueryRequest.Target
+	(*QueryRequest_Raw)(nil),            // 19: phasordb.v1.QueryRequest.Raw
+	(*QueryRequest_Windows)(nil),        // 20: phasordb.v1.QueryRequest.Windows
+	(*QueryRequest_Nearest)(nil),        // 21: phasordb.v1.QueryRequest.Nearest
+	(*QueryRequest_Excursions)(nil),     // 22: phasordb.v1.QueryRequest.Excursions
+	(*QueryRequest_Completeness)(nil),   // 23: phasordb.v1.QueryRequest.Completeness
+	(*QueryRequest_Describe)(nil),       // 24: phasordb.v1.QueryRequest.Describe
+	(*QueryRequest_Changes)(nil),        // 25: phasordb.v1.QueryRequest.Changes
+	(*QueryRequest_Windows_Band)(nil),   // 26: phasordb.v1.QueryRequest.Windows.Band
+	(*CompletenessReport_Gap)(nil),      // 27: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 28: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 29: phasordb.v1.Interval
+	(*Stream)(nil),                      // 30: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 31: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 32: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 33: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
-	17, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	18, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
-	19, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
-	20, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
-	21, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
-	22, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
-	23, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
-	24, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
-	17, // 8: phasordb.v1.DescribeDeclarationsRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	18, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	19, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
+	20, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
+	21, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
+	22, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
+	23, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
+	24, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
+	25, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
+	18, // 8: phasordb.v1.DescribeDeclarationsRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
 	6,  // 9: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	28, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
-	9,  // 11: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
-	10, // 12: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
-	11, // 13: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
-	12, // 14: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	29, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
-	8,  // 16: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
-	7,  // 17: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
+	29, // 10: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	10, // 11: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
+	11, // 12: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
+	12, // 13: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
+	13, // 14: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
+	30, // 15: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	9,  // 16: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
+	8,  // 17: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
 	2,  // 18: phasordb.v1.Page.status_use:type_name -> phasordb.v1.Page.StatusUse
-	28, // 19: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
-	28, // 20: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
-	26, // 21: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	27, // 22: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	29, // 23: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	15, // 24: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
-	29, // 25: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	28, // 26: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	25, // 27: phasordb.v1.QueryRequest.Windows.estimated_band:type_name -> phasordb.v1.QueryRequest.Windows.Band
-	0,  // 28: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	1,  // 29: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
-	28, // 30: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	3,  // 31: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	4,  // 32: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
-	13, // 33: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	16, // 34: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	30, // 35: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	5,  // 36: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	5,  // 37: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
-	14, // 38: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	31, // 39: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	32, // 40: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	36, // [36:41] is the sub-list for method output_type
-	31, // [31:36] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 19: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	7,  // 20: phasordb.v1.Page.statistics:type_name -> phasordb.v1.KeptStatistics
+	29, // 21: phasordb.v1.KeptStatistics.span:type_name -> phasordb.v1.Interval
+	29, // 22: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
+	27, // 23: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	28, // 24: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	30, // 25: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	16, // 26: phasordb.v1.ListStreamsRequest.comparisons:type_name -> phasordb.v1.TagComparison
+	30, // 27: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	29, // 28: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	26, // 29: phasordb.v1.QueryRequest.Windows.estimated_band:type_name -> phasordb.v1.QueryRequest.Windows.Band
+	0,  // 30: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	1,  // 31: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
+	29, // 32: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	3,  // 33: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	4,  // 34: phasordb.v1.QueryService.DescribeDeclarations:input_type -> phasordb.v1.DescribeDeclarationsRequest
+	14, // 35: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	17, // 36: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	31, // 37: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	5,  // 38: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	5,  // 39: phasordb.v1.QueryService.DescribeDeclarations:output_type -> phasordb.v1.QueryResponse
+	15, // 40: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	32, // 41: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	33, // 42: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -2284,14 +2389,14 @@ func file_phasordb_v1_query_proto_init() {
 		(*QueryRequest_Changes_)(nil),
 	}
 	file_phasordb_v1_query_proto_msgTypes[3].OneofWrappers = []any{}
-	file_phasordb_v1_query_proto_msgTypes[8].OneofWrappers = []any{}
+	file_phasordb_v1_query_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1145,7 +1145,7 @@ var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x18phasordb/v1/ticket.proto\x1a\x16phasordb/v1/undo.proto\"\x93\x01\n" +
+	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1bphasordb/v1/retention.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x18phasordb/v1/ticket.proto\x1a\x16phasordb/v1/undo.proto\"\x93\x01\n" +
 	"\x10PreferRunRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\fR\astreams\x123\n" +
 	"\tintervals\x18\x02 \x03(\v2\x15.phasordb.v1.IntervalR\tintervals\x12\x10\n" +
@@ -1225,8 +1225,7 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12/\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\x16\n" +
-	"\x14SetRetentionResponse2\xa1\n" +
-	"\n" +
+	"\x14SetRetentionResponse2\xec\v\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
@@ -1237,7 +1236,9 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\tFindProbe\x12\x1d.phasordb.v1.FindProbeRequest\x1a\x1e.phasordb.v1.FindProbeResponse\x12M\n" +
 	"\n" +
 	"CheckStore\x12\x1e.phasordb.v1.CheckStoreRequest\x1a\x1f.phasordb.v1.CheckStoreResponse\x12S\n" +
-	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponse\x12V\n" +
+	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponse\x12h\n" +
+	"\x13ChangeRetentionRule\x12'.phasordb.v1.ChangeRetentionRuleRequest\x1a(.phasordb.v1.ChangeRetentionRuleResponse\x12_\n" +
+	"\x10PreviewRetention\x12$.phasordb.v1.PreviewRetentionRequest\x1a%.phasordb.v1.PreviewRetentionResponse\x12V\n" +
 	"\rCaptureRanges\x12!.phasordb.v1.CaptureRangesRequest\x1a\".phasordb.v1.CaptureRangesResponse\x12M\n" +
 	"\n" +
 	"BackUpData\x12\x1e.phasordb.v1.BackUpDataRequest\x1a\x1f.phasordb.v1.BackUpDataResponse\x12M\n" +
@@ -1263,38 +1264,42 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 
 var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_phasordb_v1_storage_proto_goTypes = []any{
-	(*PreferRunRequest)(nil),      // 0: phasordb.v1.PreferRunRequest
-	(*PreferRunResponse)(nil),     // 1: phasordb.v1.PreferRunResponse
-	(*GetPinsRequest)(nil),        // 2: phasordb.v1.GetPinsRequest
-	(*GetPinsResponse)(nil),       // 3: phasordb.v1.GetPinsResponse
-	(*RelocateRequest)(nil),       // 4: phasordb.v1.RelocateRequest
-	(*RelocateResponse)(nil),      // 5: phasordb.v1.RelocateResponse
-	(*VerifyRangeRequest)(nil),    // 6: phasordb.v1.VerifyRangeRequest
-	(*VerifyRangeResponse)(nil),   // 7: phasordb.v1.VerifyRangeResponse
-	(*Damage)(nil),                // 8: phasordb.v1.Damage
-	(*DropDamageRequest)(nil),     // 9: phasordb.v1.DropDamageRequest
-	(*DropDamageResponse)(nil),    // 10: phasordb.v1.DropDamageResponse
-	(*MeasureStoreRequest)(nil),   // 11: phasordb.v1.MeasureStoreRequest
-	(*MeasureStoreResponse)(nil),  // 12: phasordb.v1.MeasureStoreResponse
-	(*FindProbeRequest)(nil),      // 13: phasordb.v1.FindProbeRequest
-	(*FindProbeResponse)(nil),     // 14: phasordb.v1.FindProbeResponse
-	(*CheckStoreRequest)(nil),     // 15: phasordb.v1.CheckStoreRequest
-	(*CheckStoreResponse)(nil),    // 16: phasordb.v1.CheckStoreResponse
-	(*SetRetentionRequest)(nil),   // 17: phasordb.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),  // 18: phasordb.v1.SetRetentionResponse
-	(*Interval)(nil),              // 19: phasordb.v1.Interval
-	(*Stream)(nil),                // 20: phasordb.v1.Stream
-	(*CallTicket)(nil),            // 21: phasordb.v1.CallTicket
-	(*CaptureRangesRequest)(nil),  // 22: phasordb.v1.CaptureRangesRequest
-	(*BackUpDataRequest)(nil),     // 23: phasordb.v1.BackUpDataRequest
-	(*CopyRangesRequest)(nil),     // 24: phasordb.v1.CopyRangesRequest
-	(*UndoDeletionsRequest)(nil),  // 25: phasordb.v1.UndoDeletionsRequest
-	(*SetUndoPeriodRequest)(nil),  // 26: phasordb.v1.SetUndoPeriodRequest
-	(*CaptureRangesResponse)(nil), // 27: phasordb.v1.CaptureRangesResponse
-	(*BackUpDataResponse)(nil),    // 28: phasordb.v1.BackUpDataResponse
-	(*CopyRangesResponse)(nil),    // 29: phasordb.v1.CopyRangesResponse
-	(*UndoDeletionsResponse)(nil), // 30: phasordb.v1.UndoDeletionsResponse
-	(*SetUndoPeriodResponse)(nil), // 31: phasordb.v1.SetUndoPeriodResponse
+	(*PreferRunRequest)(nil),            // 0: phasordb.v1.PreferRunRequest
+	(*PreferRunResponse)(nil),           // 1: phasordb.v1.PreferRunResponse
+	(*GetPinsRequest)(nil),              // 2: phasordb.v1.GetPinsRequest
+	(*GetPinsResponse)(nil),             // 3: phasordb.v1.GetPinsResponse
+	(*RelocateRequest)(nil),             // 4: phasordb.v1.RelocateRequest
+	(*RelocateResponse)(nil),            // 5: phasordb.v1.RelocateResponse
+	(*VerifyRangeRequest)(nil),          // 6: phasordb.v1.VerifyRangeRequest
+	(*VerifyRangeResponse)(nil),         // 7: phasordb.v1.VerifyRangeResponse
+	(*Damage)(nil),                      // 8: phasordb.v1.Damage
+	(*DropDamageRequest)(nil),           // 9: phasordb.v1.DropDamageRequest
+	(*DropDamageResponse)(nil),          // 10: phasordb.v1.DropDamageResponse
+	(*MeasureStoreRequest)(nil),         // 11: phasordb.v1.MeasureStoreRequest
+	(*MeasureStoreResponse)(nil),        // 12: phasordb.v1.MeasureStoreResponse
+	(*FindProbeRequest)(nil),            // 13: phasordb.v1.FindProbeRequest
+	(*FindProbeResponse)(nil),           // 14: phasordb.v1.FindProbeResponse
+	(*CheckStoreRequest)(nil),           // 15: phasordb.v1.CheckStoreRequest
+	(*CheckStoreResponse)(nil),          // 16: phasordb.v1.CheckStoreResponse
+	(*SetRetentionRequest)(nil),         // 17: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),        // 18: phasordb.v1.SetRetentionResponse
+	(*Interval)(nil),                    // 19: phasordb.v1.Interval
+	(*Stream)(nil),                      // 20: phasordb.v1.Stream
+	(*CallTicket)(nil),                  // 21: phasordb.v1.CallTicket
+	(*ChangeRetentionRuleRequest)(nil),  // 22: phasordb.v1.ChangeRetentionRuleRequest
+	(*PreviewRetentionRequest)(nil),     // 23: phasordb.v1.PreviewRetentionRequest
+	(*CaptureRangesRequest)(nil),        // 24: phasordb.v1.CaptureRangesRequest
+	(*BackUpDataRequest)(nil),           // 25: phasordb.v1.BackUpDataRequest
+	(*CopyRangesRequest)(nil),           // 26: phasordb.v1.CopyRangesRequest
+	(*UndoDeletionsRequest)(nil),        // 27: phasordb.v1.UndoDeletionsRequest
+	(*SetUndoPeriodRequest)(nil),        // 28: phasordb.v1.SetUndoPeriodRequest
+	(*ChangeRetentionRuleResponse)(nil), // 29: phasordb.v1.ChangeRetentionRuleResponse
+	(*PreviewRetentionResponse)(nil),    // 30: phasordb.v1.PreviewRetentionResponse
+	(*CaptureRangesResponse)(nil),       // 31: phasordb.v1.CaptureRangesResponse
+	(*BackUpDataResponse)(nil),          // 32: phasordb.v1.BackUpDataResponse
+	(*CopyRangesResponse)(nil),          // 33: phasordb.v1.CopyRangesResponse
+	(*UndoDeletionsResponse)(nil),       // 34: phasordb.v1.UndoDeletionsResponse
+	(*SetUndoPeriodResponse)(nil),       // 35: phasordb.v1.SetUndoPeriodResponse
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	19, // 0: phasordb.v1.PreferRunRequest.intervals:type_name -> phasordb.v1.Interval
@@ -1311,32 +1316,36 @@ var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	13, // 11: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
 	15, // 12: phasordb.v1.StorageService.CheckStore:input_type -> phasordb.v1.CheckStoreRequest
 	17, // 13: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	22, // 14: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	23, // 15: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
-	24, // 16: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
-	25, // 17: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	25, // 18: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	26, // 19: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	0,  // 20: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
-	0,  // 21: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
-	3,  // 22: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	5,  // 23: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	7,  // 24: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	10, // 25: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	12, // 26: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	14, // 27: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	16, // 28: phasordb.v1.StorageService.CheckStore:output_type -> phasordb.v1.CheckStoreResponse
-	18, // 29: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	27, // 30: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	28, // 31: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
-	29, // 32: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
-	30, // 33: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	30, // 34: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	31, // 35: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	1,  // 36: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
-	1,  // 37: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
-	22, // [22:38] is the sub-list for method output_type
-	6,  // [6:22] is the sub-list for method input_type
+	22, // 14: phasordb.v1.StorageService.ChangeRetentionRule:input_type -> phasordb.v1.ChangeRetentionRuleRequest
+	23, // 15: phasordb.v1.StorageService.PreviewRetention:input_type -> phasordb.v1.PreviewRetentionRequest
+	24, // 16: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
+	25, // 17: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	26, // 18: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	27, // 19: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	27, // 20: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	28, // 21: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	0,  // 22: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
+	0,  // 23: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
+	3,  // 24: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	5,  // 25: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	7,  // 26: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	10, // 27: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	12, // 28: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	14, // 29: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	16, // 30: phasordb.v1.StorageService.CheckStore:output_type -> phasordb.v1.CheckStoreResponse
+	18, // 31: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	29, // 32: phasordb.v1.StorageService.ChangeRetentionRule:output_type -> phasordb.v1.ChangeRetentionRuleResponse
+	30, // 33: phasordb.v1.StorageService.PreviewRetention:output_type -> phasordb.v1.PreviewRetentionResponse
+	31, // 34: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	32, // 35: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	33, // 36: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	34, // 37: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	34, // 38: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	35, // 39: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	1,  // 40: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
+	1,  // 41: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
+	24, // [24:42] is the sub-list for method output_type
+	6,  // [6:24] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1349,6 +1358,7 @@ func file_phasordb_v1_storage_proto_init() {
 	}
 	file_phasordb_v1_backup_proto_init()
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_retention_proto_init()
 	file_phasordb_v1_snapshot_proto_init()
 	file_phasordb_v1_ticket_proto_init()
 	file_phasordb_v1_undo_proto_init()

@@ -20,10 +20,14 @@ type conflictWatch struct {
 	// ids are the stored streams that the result depends on. They are cleared by the check.
 	ids      []series.StreamID
 	interval series.Interval
+	// selectsRun says that the result has no preferred versions, so the watch serves only CheckExpiry.
+	selectsRun bool
 }
 
 // WatchConflicts makes the query warn of conflicts. It must precede the query, which CheckObservedConflicts or CheckAllConflicts must follow.
+// Both also call CheckExpiry.
 func (e *Executor) WatchConflicts() {
+	e.WatchExpiry()
 	watch, observe := new(conflictWatch), e.Reader.ObserveConflict
 	e.conflicts, e.Reader.ObserveConflict = watch, func(id series.StreamID) {
 		if watch.isObserved.Store(id, true); observe != nil {
@@ -58,7 +62,7 @@ func (e *Executor) CheckAllConflicts(ctx context.Context) error {
 func (e *Executor) checkConflicts(ctx context.Context, candidates []series.StreamID) error {
 	e.conflicts.ids = nil
 	if len(candidates) == 0 {
-		return nil
+		return e.CheckExpiry(ctx)
 	}
 	hasConflicts, err := e.Reader.HasConflicts(ctx, candidates, e.conflicts.interval)
 	if err != nil {
@@ -84,10 +88,10 @@ func (e *Executor) warnOfMarkedPages(ctx context.Context, streams []series.Strea
 	return e.warnOfConflicts(ctx, conflicting)
 }
 
-// warnOfConflicts adds one warning for all of ids, because a conflict concerns most channels of a device.
+// warnOfConflicts adds one warning for all of ids, because a conflict concerns most channels of a device. It also calls CheckExpiry.
 func (e *Executor) warnOfConflicts(ctx context.Context, ids []series.StreamID) error {
-	if len(ids) == 0 || e.conflicts == nil {
-		return nil
+	if err := e.CheckExpiry(ctx); err != nil || len(ids) == 0 || e.conflicts == nil || e.conflicts.selectsRun {
+		return err
 	}
 	example := []series.Stream{{ID: ids[0]}}
 	err := loadMetadata(ctx, e.Reader, example, false)

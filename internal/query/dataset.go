@@ -55,7 +55,8 @@ func (e *Executor) checkScan(ctx context.Context, data *dataset) error {
 	if isFiltered || slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
 		e.expectLateWarnings()
 	}
-	if data.plan.Run == nil && e.conflicts != nil {
+	if e.conflicts != nil {
+		e.conflicts.selectsRun = data.plan.Run != nil
 		e.watchStreams(data.listInputIDs(), data.reader.GetInputInterval(cmp.Or(data.widenedInterval, data.interval)))
 	}
 	if err := e.checkAngleUnits(ctx, data); err != nil || data.reader.StatusMask == 0 {

@@ -32,6 +32,8 @@ type Executor struct {
 	isReported map[series.Warning]bool
 	// conflicts is nil without WatchConflicts.
 	conflicts *conflictWatch
+	// expiry is nil without WatchExpiry.
+	expiry *expiryWatch
 }
 
 // addWarnings reports each warning once, because the replies of several owners can have the same.

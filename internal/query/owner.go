@@ -31,7 +31,7 @@ func NeedsStatusWords(request *pb.QueryRequest) bool {
 // AnswerPages is the owner's half of a query that needs status words. It returns a page for each target of request, whose streams are ids.
 // A page ends at about pageBytes.
 func (e *Executor) AnswerPages(ctx context.Context, request *pb.QueryRequest, ids []series.StreamID, pageBytes int) ([]*pb.Page, error) {
-	e.isOwner = true
+	e.isOwner, e.Reader.UsesStatistics = true, request.UsesStatistics
 	var intervals []series.Interval
 	indexesByInterval := map[series.Interval][]int{}
 	for index, target := range request.Targets {
@@ -49,10 +49,13 @@ func (e *Executor) AnswerPages(ctx context.Context, request *pb.QueryRequest, id
 		indexes := indexesByInterval[interval]
 		plan := &Plan{Selection: SelectIDs(reorder(ids, indexes)), Bounds: Bounds{Interval: interval}}
 		plan.Status = StatusRule{Mask: cmp.Or(request.StatusMask, series.BadStatusMask), IsStrict: request.RequiresCertainStatus}
+		e.Reader.ObserveExpiry = nil
+		e.WatchExpiry()
 		answers, err := e.answerPlan(ctx, request, plan, pageBytes)
 		if err != nil {
 			return nil, err
 		}
+		e.expiry.markPages(reorder(ids, indexes), answers)
 		for position, index := range indexes {
 			pages[index] = answers[position]
 		}

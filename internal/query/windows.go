@@ -33,6 +33,11 @@ func (e *Executor) ScanWindows(ctx context.Context, plan *Plan) (result WindowRe
 
 func (e *Executor) scanDatasetWindows(ctx context.Context, data dataset) (result WindowResult, _ error) {
 	plan := data.plan
+	scalesStoredPoints := plan.calibrates && plan.Resampling == nil && !slices.ContainsFunc(data.quantities, (*quantity.Quantity).IsComputed)
+	if plan.SummarizesStoredPoints() || scalesStoredPoints {
+		e.Reader.UsesStatistics = true
+		data.reader.Source = e.newQuantityReader(data.reader.StatusMask).Source
+	}
 	grid, err := e.chooseGrid(ctx, data)
 	if err == nil {
 		ctx, err = e.ReserveScan(ctx, data.streams)
@@ -52,7 +57,7 @@ func (e *Executor) scanDatasetWindows(ctx context.Context, data dataset) (result
 	var summaries quantity.WindowScanner
 	if plan.SummarizesStoredPoints() {
 		summaries = quantity.StartScan(ctx, owners.GetScheduler(), owners.ScanWindows, series.ListIDs(data.streams), grid)
-	} else if plan.calibrates && plan.Resampling == nil && !slices.ContainsFunc(data.quantities, (*quantity.Quantity).IsComputed) {
+	} else if scalesStoredPoints {
 		summaries = owners.ScanWindows
 	}
 	if data, err = e.prepareWindows(ctx, data, grid.Interval); err == nil {
@@ -95,9 +100,11 @@ func (e *Executor) chooseGrid(ctx context.Context, data dataset) (grid quantity.
 	if data.plan.isAnalysis() {
 		ids = data.listInputIDs()
 	}
-	grid.Interval, err = e.limitToData(ctx, ids, bounds)
-	grid.Interval, grid.Width = grid.Interval.AlignWindows(rule.MaxCount)
-	return grid, err
+	interval, err := e.limitToData(ctx, ids, bounds)
+	if err != nil {
+		return grid, err
+	}
+	return e.alignToStatistics(ctx, ids, interval, rule.MaxCount)
 }
 
 // prepareWindows completes data, whose windows cover interval. They exclude bad samples by default. The result has quantities.

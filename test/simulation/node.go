@@ -105,6 +105,7 @@ func (n *Node) runComponent(
 		OpenBackupStore: func(context.Context, string) (objectstore.Store, error) {
 			return n.Host.objectRoute.Connect(endpoint.Process, n.cluster.BackupBucket), nil
 		},
+		ReadFlags:        service.newPeers("").ReadFlags,
 		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
 	}
 	config := n.cluster.Settings.Node

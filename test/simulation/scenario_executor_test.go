@@ -6,45 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/query/source"
-	nodequery "github.com/phasordb/phasordb/internal/server/node/query"
-	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/model"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
-
-// openQueries returns the query service of a node, its peers, and the context in which those run on the simulated processors.
-func (s *nodeService) openQueries(ctx context.Context) (context.Context, source.Owner, *nodequery.Peers) {
-	peers := &nodequery.Peers{
-		Scheduler: s.endpoint.Process.GetScheduler(), ConfigStore: s.configStore, Address: s.address,
-		Connect: func(address string) source.Owner { return simulatedOwner{s.endpoint, address} },
-	}
-	service := nodequery.NewService(s.Node, s.GetSnapshotService(), s.GetTreeStore().(*tree.Store), peers)
-	return admission.WithController(ctx, admission.NewController(peers.Scheduler, 4)), service, peers
-}
-
-type simulatedOwner struct {
-	from    *network.Endpoint
-	address string
-}
-
-func (o simulatedOwner) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
-	return network.Call(ctx, o.from, o.address, func(s *nodeService, ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
-		ctx, service, _ := s.openQueries(ctx)
-		return service.Query(ctx, request)
-	}, request)
-}
-
-func (o simulatedOwner) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
-	return network.Call(ctx, o.from, o.address, func(s *nodeService, ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
-		ctx, service, _ := s.openQueries(ctx)
-		return service.ListStreams(ctx, request)
-	}, request)
-}
 
 // fleetContents has the content of each stream, by three ways of reading it.
 type fleetContents struct{ Points, Windows, OwnerWindows []model.Content }

@@ -89,5 +89,5 @@ func checkUnchangedRecords(later, earlier *cluster.State) error {
 }
 
 func hasSameSettings(a, b *cluster.State) bool {
-	return a.Settings.Retention == b.Settings.Retention && a.GetUndoPeriod() == b.GetUndoPeriod()
+	return a.Settings.Retention == b.Settings.Retention && a.Settings.RetentionRules == b.Settings.RetentionRules && a.GetUndoPeriod() == b.GetUndoPeriod()
 }

@@ -18,7 +18,7 @@ const maxPinCount = 256
 func (o *observation) summarize() series.ClusterStatus {
 	status := series.ClusterStatus{
 		ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision, Stale: o.isStale(),
-		Retention: int64(o.state.Settings.Retention), UndoPeriod: int64(o.state.GetUndoPeriod()),
+		RetentionRules: o.state.Settings.ListRetentionRules(), Retention: int64(o.state.Settings.Retention), UndoPeriod: int64(o.state.GetUndoPeriod()),
 		Nodes: o.listNodes(), DownNodes: o.listDownNodes(),
 		Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
 		Coordinators: o.listCoordinators(), DownCoordinators: o.listDownCoordinators(), FormatVersion: int(o.state.FormatVersion),

@@ -144,7 +144,9 @@ func printSummary(printLine linePrinter, status *series.ClusterStatus) {
 		}
 		printLine("If %s lost now, %s.", failureDescriptions[tolerance.Failure], outcome)
 	}
-	if status.Retention > 0 {
+	if len(status.RetentionRules) > 1 || len(status.RetentionRules) == 1 && status.Retention == 0 {
+		printLine("Points are deleted by %d rules, which `phasordb retention` lists.", len(status.RetentionRules))
+	} else if status.Retention > 0 {
 		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
 	}
 	if status.FinalizationHeld {

@@ -87,7 +87,8 @@ func encodeReplica(r *cluster.Replica) string {
 }
 
 func encodeSettings(s *cluster.Settings) string {
-	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod), FormerNames: []byte(s.FormerNames)}) + s.Unknown
+	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod), FormerNames: []byte(s.FormerNames),
+		RetentionRules: []byte(s.RetentionRules)}) + s.Unknown
 }
 
 // decodeState decodes a listing of statePrefix.
@@ -224,7 +225,7 @@ func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
 	if err := record.UnmarshalVT(entry.Value); err != nil {
 		return err
 	}
-	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention),
+	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention), RetentionRules: string(record.RetentionRules),
 		StoredUndoPeriod: time.Duration(record.UndoPeriod), FormerNames: formernames.Record(record.FormerNames), Unknown: record.GetUnknownFields()}
 	return nil
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -75,6 +76,8 @@ type Result struct {
 	Risks []string
 	// DisabledRetention is the retention that Risks have turned off, or 0.
 	DisabledRetention time.Duration
+	// DisabledRules are all retention rules of Base, if Risks have removed them.
+	DisabledRules []series.RetentionRule
 }
 
 type restorer struct {
@@ -344,10 +347,11 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	state.FormatVersion, state.Upgrade = base.RaiseFormatVersion(max(r.formatVersion, cmp.Or(r.replaced, base).FormatVersion))
 	state.GenerationID = uint64(placeholder)
 	state.Tokens = r.mergeRevocations(base)
-	r.result.DisabledRetention = 0
+	r.result.DisabledRetention, r.result.DisabledRules = 0, nil
 	if len(risks) > 0 {
 		r.result.DisabledRetention = cmp.Or(base.Settings.Retention, unreported.retention)
-		state.Settings.Retention = 0 // A lost state may have had a longer one.
+		r.result.DisabledRules = base.Settings.ListRetentionRules()
+		state.Settings = state.Settings.WithoutRetention() // A lost state may have had longer ages.
 	}
 	r.result.State, r.result.Risks = state, risks
 	return r.checkRisks(risks)

@@ -146,7 +146,7 @@ func TestSavePoints(t *testing.T) {
 		}
 		root, catalog, err := r.trees.LoadRoot(t.Context(), r.root)
 		require.NoError(t, err)
-		return r, root, catalog.Streams.GetTops(a.ID)[0]
+		return r, root, catalog.Streams.FindStream(a.ID).Tops[0]
 	}
 	formatTime := func(time int) string { return fmt.Sprintf("1970-01-01T00:00:00.%09dZ", time) }
 	pointsOfA := map[string]string{formatTime(0): "3", formatTime(1): "5", formatTime(2): "5", formatTime(3): "5", formatTime(4): "5"}
@@ -230,7 +230,7 @@ func TestSavePoints(t *testing.T) {
 		r.flush(a, func(buffer *memtable.Buffer) { buffer.AppendPoint(0, math.Pi) })
 		_, catalog, err := r.trees.LoadRoot(t.Context(), r.root)
 		require.NoError(t, err)
-		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&catalog.Streams.GetTops(a.ID)[0])
+		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&catalog.Streams.FindStream(a.ID).Tops[0])
 		require.NoError(t, err)
 		for index := range leaves[0].Length { // Some of these leaves still decode, to another value.
 			damagedByte := treeformat.Pointer{Object: leaves[0].Object, Offset: leaves[0].Offset + index}

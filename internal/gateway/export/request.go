@@ -116,6 +116,7 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 			return err
 		}
 	}
+	running.Client = running.Client.WithExpiryObserver(executor.Reader.ObserveExpiry) // Some queries read without the executor.
 	running.Output = &watchedOutput{Writer: request.Output, check: func() error { return executor.CheckAllConflicts(ctx) }}
 	if err := k.run(&running, ctx); err != nil {
 		return err

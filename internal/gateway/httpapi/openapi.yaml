@@ -1412,7 +1412,7 @@ components:
         type: object
         required: [code, message]
         properties:
-          code: {type: string, enum: [bad_status, flagged_samples, not_evaluated, unpaired_points, lost_frames, mean_omitted, partial_snapshot, conflicts, tags_changed]}
+          code: {type: string, enum: [bad_status, flagged_samples, not_evaluated, unpaired_points, lost_frames, mean_omitted, expired, partial_snapshot, conflicts, tags_changed]}
           name: {type: string}
           count: {type: integer, format: int64}
           message: {type: string}
@@ -1603,7 +1603,18 @@ components:
         format_version: {type: integer, format: int64}
         finalization_pending: {type: boolean, description: The reporting node supports a higher format version.}
         finalization_held: {type: boolean, description: An operator has put the automatic finalization on hold.}
-        retention: {type: integer, format: int64, description: 'The age in nanoseconds at which points are deleted, or 0 if they are kept.'}
+        retention: {type: integer, format: int64, description: 'The raw age of the retention rule of the empty prefix, if that has no statistics, or 0.'}
+        retention_rules:
+          type: array
+          description: In the order of their prefixes. The durations are in nanoseconds, and an age of 0 is unlimited.
+          items:
+            type: object
+            required: [prefix, raw_age, statistics_width, statistics_age]
+            properties:
+              prefix: {type: string}
+              raw_age: {type: integer, format: int64}
+              statistics_width: {type: integer, format: int64, description: It is 0 without statistics.}
+              statistics_age: {type: integer, format: int64}
         undo_period: {type: integer, format: int64, description: The time in nanoseconds for which a deletion can be undone.}
         ranges: {$ref: '#/components/schemas/RangeCounts'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}

@@ -55,6 +55,12 @@ const (
 	// StorageServiceSetRetentionProcedure is the fully-qualified name of the StorageService's
 	// SetRetention RPC.
 	StorageServiceSetRetentionProcedure = "/phasordb.v1.StorageService/SetRetention"
+	// StorageServiceChangeRetentionRuleProcedure is the fully-qualified name of the StorageService's
+	// ChangeRetentionRule RPC.
+	StorageServiceChangeRetentionRuleProcedure = "/phasordb.v1.StorageService/ChangeRetentionRule"
+	// StorageServicePreviewRetentionProcedure is the fully-qualified name of the StorageService's
+	// PreviewRetention RPC.
+	StorageServicePreviewRetentionProcedure = "/phasordb.v1.StorageService/PreviewRetention"
 	// StorageServiceCaptureRangesProcedure is the fully-qualified name of the StorageService's
 	// CaptureRanges RPC.
 	StorageServiceCaptureRangesProcedure = "/phasordb.v1.StorageService/CaptureRanges"
@@ -97,8 +103,12 @@ type StorageServiceClient interface {
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// CheckStore tests the node's access to one of several object stores.
 	CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error)
-	// SetRetention changes the retention of the whole cluster.
+	// SetRetention sets the retention rule of the empty prefix, or removes all rules.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
+	// ChangeRetentionRule sets or removes the rule of one prefix.
+	ChangeRetentionRule(context.Context, *pb.ChangeRetentionRuleRequest) (*pb.ChangeRetentionRuleResponse, error)
+	// PreviewRetention returns what such a change would delete now.
+	PreviewRetention(context.Context, *pb.PreviewRetentionRequest) (*pb.PreviewRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
 	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
 	// BackUpData copies a new snapshot of the cluster to another object store.
@@ -176,6 +186,18 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("SetRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		changeRetentionRule: connect.NewClient[pb.ChangeRetentionRuleRequest, pb.ChangeRetentionRuleResponse](
+			httpClient,
+			baseURL+StorageServiceChangeRetentionRuleProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ChangeRetentionRule")),
+			connect.WithClientOptions(opts...),
+		),
+		previewRetention: connect.NewClient[pb.PreviewRetentionRequest, pb.PreviewRetentionResponse](
+			httpClient,
+			baseURL+StorageServicePreviewRetentionProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("PreviewRetention")),
+			connect.WithClientOptions(opts...),
+		),
 		captureRanges: connect.NewClient[pb.CaptureRangesRequest, pb.CaptureRangesResponse](
 			httpClient,
 			baseURL+StorageServiceCaptureRangesProcedure,
@@ -229,22 +251,24 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // storageServiceClient implements StorageServiceClient.
 type storageServiceClient struct {
-	getPins          *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
-	relocate         *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
-	verifyRange      *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
-	dropDamage       *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
-	measureStore     *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
-	findProbe        *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
-	checkStore       *connect.Client[pb.CheckStoreRequest, pb.CheckStoreResponse]
-	setRetention     *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
-	captureRanges    *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
-	backUpData       *connect.Client[pb.BackUpDataRequest, pb.BackUpDataResponse]
-	copyRanges       *connect.Client[pb.CopyRangesRequest, pb.CopyRangesResponse]
-	undoDeletions    *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
-	undoOwnDeletions *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
-	setUndoPeriod    *connect.Client[pb.SetUndoPeriodRequest, pb.SetUndoPeriodResponse]
-	preferRun        *connect.Client[pb.PreferRunRequest, pb.PreferRunResponse]
-	preferOwnRun     *connect.Client[pb.PreferRunRequest, pb.PreferRunResponse]
+	getPins             *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
+	relocate            *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
+	verifyRange         *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
+	dropDamage          *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
+	measureStore        *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
+	findProbe           *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
+	checkStore          *connect.Client[pb.CheckStoreRequest, pb.CheckStoreResponse]
+	setRetention        *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
+	changeRetentionRule *connect.Client[pb.ChangeRetentionRuleRequest, pb.ChangeRetentionRuleResponse]
+	previewRetention    *connect.Client[pb.PreviewRetentionRequest, pb.PreviewRetentionResponse]
+	captureRanges       *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
+	backUpData          *connect.Client[pb.BackUpDataRequest, pb.BackUpDataResponse]
+	copyRanges          *connect.Client[pb.CopyRangesRequest, pb.CopyRangesResponse]
+	undoDeletions       *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
+	undoOwnDeletions    *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
+	setUndoPeriod       *connect.Client[pb.SetUndoPeriodRequest, pb.SetUndoPeriodResponse]
+	preferRun           *connect.Client[pb.PreferRunRequest, pb.PreferRunResponse]
+	preferOwnRun        *connect.Client[pb.PreferRunRequest, pb.PreferRunResponse]
 }
 
 // GetPins calls phasordb.v1.StorageService.GetPins.
@@ -313,6 +337,24 @@ func (c *storageServiceClient) CheckStore(ctx context.Context, req *pb.CheckStor
 // SetRetention calls phasordb.v1.StorageService.SetRetention.
 func (c *storageServiceClient) SetRetention(ctx context.Context, req *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
 	response, err := c.setRetention.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ChangeRetentionRule calls phasordb.v1.StorageService.ChangeRetentionRule.
+func (c *storageServiceClient) ChangeRetentionRule(ctx context.Context, req *pb.ChangeRetentionRuleRequest) (*pb.ChangeRetentionRuleResponse, error) {
+	response, err := c.changeRetentionRule.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PreviewRetention calls phasordb.v1.StorageService.PreviewRetention.
+func (c *storageServiceClient) PreviewRetention(ctx context.Context, req *pb.PreviewRetentionRequest) (*pb.PreviewRetentionResponse, error) {
+	response, err := c.previewRetention.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -407,8 +449,12 @@ type StorageServiceHandler interface {
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// CheckStore tests the node's access to one of several object stores.
 	CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error)
-	// SetRetention changes the retention of the whole cluster.
+	// SetRetention sets the retention rule of the empty prefix, or removes all rules.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
+	// ChangeRetentionRule sets or removes the rule of one prefix.
+	ChangeRetentionRule(context.Context, *pb.ChangeRetentionRuleRequest) (*pb.ChangeRetentionRuleResponse, error)
+	// PreviewRetention returns what such a change would delete now.
+	PreviewRetention(context.Context, *pb.PreviewRetentionRequest) (*pb.PreviewRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
 	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
 	// BackUpData copies a new snapshot of the cluster to another object store.
@@ -482,6 +528,18 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("SetRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceChangeRetentionRuleHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceChangeRetentionRuleProcedure,
+		svc.ChangeRetentionRule,
+		connect.WithSchema(storageServiceMethods.ByName("ChangeRetentionRule")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServicePreviewRetentionHandler := connect.NewUnaryHandlerSimple(
+		StorageServicePreviewRetentionProcedure,
+		svc.PreviewRetention,
+		connect.WithSchema(storageServiceMethods.ByName("PreviewRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceCaptureRangesHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceCaptureRangesProcedure,
 		svc.CaptureRanges,
@@ -548,6 +606,10 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceCheckStoreHandler.ServeHTTP(w, r)
 		case StorageServiceSetRetentionProcedure:
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
+		case StorageServiceChangeRetentionRuleProcedure:
+			storageServiceChangeRetentionRuleHandler.ServeHTTP(w, r)
+		case StorageServicePreviewRetentionProcedure:
+			storageServicePreviewRetentionHandler.ServeHTTP(w, r)
 		case StorageServiceCaptureRangesProcedure:
 			storageServiceCaptureRangesHandler.ServeHTTP(w, r)
 		case StorageServiceBackUpDataProcedure:
@@ -603,6 +665,14 @@ func (UnimplementedStorageServiceHandler) CheckStore(context.Context, *pb.CheckS
 
 func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.SetRetention is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ChangeRetentionRule(context.Context, *pb.ChangeRetentionRuleRequest) (*pb.ChangeRetentionRuleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.ChangeRetentionRule is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) PreviewRetention(context.Context, *pb.PreviewRetentionRequest) (*pb.PreviewRetentionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.PreviewRetention is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error) {

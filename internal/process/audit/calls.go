@@ -61,6 +61,15 @@ func describeCall(message any, getState func() *cluster.State) (_ series.AuditAc
 	switch request := message.(type) {
 	case *pb.SetRetentionRequest:
 		return series.AuditSetRetention, []details{{"retention": formatPeriod(request.Retention)}}
+	case *pb.ChangeRetentionRuleRequest:
+		rule := request.Rule
+		subject := details{"prefix": limitText(rule.GetPrefix()), "retention": formatPeriod(rule.GetRawAge())}
+		if request.RemovesRule {
+			subject["retention"] = "removed"
+		} else if rule.GetStatisticsWidth() != 0 {
+			subject["statistics_width"], subject["statistics_age"] = formatPeriod(rule.StatisticsWidth), formatPeriod(rule.StatisticsAge)
+		}
+		return series.AuditSetRetention, []details{subject}
 	case *pb.SetUndoPeriodRequest:
 		return series.AuditSetUndoPeriod, []details{{"period": formatPeriod(request.Period)}}
 	case *pb.UndoDeletionsRequest:

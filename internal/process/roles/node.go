@@ -53,6 +53,7 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 		OpenBackupStore:     backends.Open,
 		EncodeParquet:       table.EncodeParquet,
 		IsAuditObjectIntact: audit.IsIntact,
+		ReadFlags:           newPeers(env, "").ReadFlags,
 		FinishRequests:      env.FinishRequests,
 	}, config)
 	if err != nil {
@@ -97,12 +98,7 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
 	ticketed, audited := access.RequireTickets(), env.Audit.NewHandlerOption(env.Config.Snapshot)
 	limitCalls := transport.NewCallLimiter()
-	peers := &query.Peers{
-		Scheduler: task.System, ConfigStore: env.Config, Address: config.Address,
-		Connect: func(address string) source.Owner {
-			return transport.NewClient(env.Dialer, address, pbconnect.NewQueryServiceClient)
-		},
-	}
+	peers := newPeers(env, config.Address)
 	queries := query.NewService(component, snapshots, trees, peers)
 	reads := exports.WrapServices(literalIDGuard{queries, streamingService{component}, source.NewReader(task.System, peers.NewRouter(queries))})
 	serveForwarding(env, component)
@@ -155,5 +151,15 @@ func checkAdvertisedAddress(ctx context.Context, env *server.Environment) error 
 		if !task.System.Sleep(ctx, time.Second) {
 			return err
 		}
+	}
+}
+
+// newPeers returns peers that call the node at ownAddress without the network.
+func newPeers(env *server.Environment, ownAddress string) *query.Peers {
+	return &query.Peers{
+		Scheduler: task.System, ConfigStore: env.Config, Address: ownAddress,
+		Connect: func(address string) source.Owner {
+			return transport.NewClient(env.Dialer, address, pbconnect.NewQueryServiceClient)
+		},
 	}
 }

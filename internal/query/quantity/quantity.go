@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -28,6 +29,8 @@ type Source interface {
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)
 	EstimateWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration, minimum, maximum float64) ([][]series.Window, error)
 	DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error)
+	DescribeStatistics(context.Context, []series.StreamID) ([]rollup.Extent, error)
+	ScanRollups(context.Context, series.StreamID, series.Interval) iter.Seq2[series.Part[[]rollup.Rollup], error]
 	Ends(context.Context, []series.StreamID) ([]int64, error)
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)
 	// ScanExcursions compares the stored values.

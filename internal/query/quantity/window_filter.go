@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -78,6 +79,8 @@ type windowFilter struct {
 	stored *Quantity
 	// fullTurn is 0 for arithmetic means.
 	fullTurn float64
+	// rollups is nil until a window needs more than the owner's statistics.
+	rollups *rollup.Extent
 }
 
 // filterWindows returns one element for each of windows. It has up to scanCount requests in progress.
@@ -117,6 +120,13 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		default:
 			divided = append(divided, window)
 		}
+	}
+	if f.rollups == nil && len(scanned)+len(divided) > 0 {
+		extents, err := f.reader.Source.DescribeStatistics(ctx, []series.StreamID{f.stored.Stream.ID})
+		if err != nil {
+			return nil, err
+		}
+		f.rollups = &extents[0]
 	}
 	chunks := slices.Collect(slices.Chunk(scanned, max(len(scanned)/scanCount+1, NominalWindowCount)))
 	return results, f.reader.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(divided)+len(chunks), scanCount, func(ctx context.Context, index int) error {
@@ -183,7 +193,11 @@ func (f windowFilter) scanWindows(ctx context.Context, grid WindowGrid, windows 
 		intervals[index] = grid.findWindow(window.Start)
 	}
 	state := &windowAggregator{grid: grid, fullTurn: f.fullTurn}
-	err := f.reader.visitIntervals(ctx, f.stored, intervals, func(_ int, points series.Points) { state.addPoints(points) })
+	intervals, err := f.addRollups(ctx, intervals, state)
+	if err != nil {
+		return err
+	}
+	err = f.reader.visitIntervals(ctx, f.stored, intervals, func(_ int, points series.Points) { state.addPoints(points) })
 	results := state.takeResults(true)
 	for _, window := range windows {
 		if len(results) > 0 && results[0].Start == window.Start {
@@ -197,10 +211,13 @@ func (f windowFilter) scanWindows(ctx context.Context, grid WindowGrid, windows 
 
 // divideWindow replaces window by the combination of its filtered parts.
 func (f windowFilter) divideWindow(ctx context.Context, grid WindowGrid, window *series.Window, scanCount int) error {
-	partGrid := divideInterval(grid.findWindow(window.Start))
+	partGrid := f.divideAtRollups(grid.findWindow(window.Start))
+	if partGrid.Width >= grid.Width {
+		return f.scanWindows(ctx, grid, []*series.Window{window})
+	}
 	parts, err := f.reader.Source.Windows(ctx, f.stored.Stream.ID, partGrid.Interval, partGrid.Width)
 	if err == nil {
-		parts, err = windowFilter{reader: f.reader, stored: f.stored}.filterWindows(ctx, partGrid, parts, scanCount)
+		parts, err = windowFilter{reader: f.reader, stored: f.stored, rollups: f.rollups}.filterWindows(ctx, partGrid, parts, scanCount)
 	}
 	if err != nil {
 		return err

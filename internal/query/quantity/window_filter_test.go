@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -151,3 +152,7 @@ func TestFilteredWindows(t *testing.T) {
 }
 
 func (frameSource) GetScheduler() task.Scheduler { return task.System }
+
+func (s *frameSource) DescribeStatistics(_ context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
+	return make([]rollup.Extent, len(ids)), nil
+}

@@ -82,13 +82,18 @@ type windowAggregator struct {
 	results []series.Window
 }
 
+// startWindow makes that of pointTime the current one.
+func (a *windowAggregator) startWindow(pointTime int64) {
+	if a.total.Count == 0 || pointTime >= a.current.End {
+		a.endWindow()
+		a.current = a.grid.findWindow(pointTime)
+		a.angles = newUnwrapper(a.fullTurn)
+	}
+}
+
 func (a *windowAggregator) addPoints(points series.Points) {
 	for len(points.Times) > 0 {
-		if a.total.Count == 0 || points.Times[0] >= a.current.End {
-			a.endWindow()
-			a.current = a.grid.findWindow(points.Times[0])
-			a.angles = newUnwrapper(a.fullTurn)
-		}
+		a.startWindow(points.Times[0])
 		count, _ := slices.BinarySearch(points.Times, a.current.End)
 		a.total.Extend(new(summary.Compute(points.Times[:count], points.Values[:count])))
 		if a.fullTurn != 0 {

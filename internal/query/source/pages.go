@@ -82,7 +82,7 @@ func (r Reader) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest,
 	}
 	call.Send = func(ctx context.Context, owner Owner, indexes []int) error {
 		request := &pb.QueryRequest{Kind: query.Kind, PageBytes: uint32(pageBytes), Snapshot: uint64(r.Snapshot.ID),
-			StatusMask: query.StatusMask, RequiresCertainStatus: query.RequiresCertainStatus}
+			StatusMask: query.StatusMask, RequiresCertainStatus: query.RequiresCertainStatus, UsesStatistics: r.UsesStatistics}
 		targets := make([]pb.QueryRequest_Target, len(indexes))
 		request.Targets = make([]*pb.QueryRequest_Target, len(indexes))
 		for position, index := range indexes {
@@ -102,6 +102,9 @@ func (r Reader) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest,
 		for position, page := range response.Pages {
 			current := cursors[indexes[position]]
 			r.interpretRuns(query, current.id, page)
+			if page.ExpiredBefore != nil && r.ObserveExpiry != nil {
+				r.ObserveExpiry(current.id, *page.ExpiredBefore)
+			}
 			if current.isStarted {
 				page.Warnings = nil // Those of the first page cover the whole interval.
 			}

@@ -31,13 +31,13 @@ func (r Reader) interpretRuns(query *pb.QueryRequest, id series.StreamID, page *
 	}
 }
 
-func newConflictQuery(subject pb.QueryRequest_Describe_Subject) *pb.QueryRequest {
+func newDescribeQuery(subject pb.QueryRequest_Describe_Subject) *pb.QueryRequest {
 	return &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{Subject: subject}}}
 }
 
 // HasConflicts reports, for each of ids, whether runs have different values at a time in interval. Summaries usually answer it.
 func (r Reader) HasConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]bool, error) {
-	pages, err := r.FetchFirstPages(ctx, newConflictQuery(pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS), ids, interval, 0)
+	pages, err := r.FetchFirstPages(ctx, newDescribeQuery(pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS), ids, interval, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (r Reader) HasConflicts(ctx context.Context, ids []series.StreamID, interva
 
 // ScanConflicts yields the result of Conflicts as ScanWindows does.
 func (r Reader) ScanConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[series.Part[[]series.Conflict], error] {
-	pages := r.ScanPages(ctx, newConflictQuery(pb.QueryRequest_Describe_SUBJECT_CONFLICTS), ids, interval)
+	pages := r.ScanPages(ctx, newDescribeQuery(pb.QueryRequest_Describe_SUBJECT_CONFLICTS), ids, interval)
 	return ConvertPages(pages, func(page *pb.Page) (conflicts []series.Conflict, _ error) {
 		for _, conflict := range page.Conflicts {
 			conflicts = append(conflicts, conflict.ToSeries())

@@ -89,6 +89,10 @@ type Reader struct {
 	Run *series.RunID
 	// ObserveConflict, if not nil, receives the stream of each page that covers a conflict. Calls can be concurrent.
 	ObserveConflict func(series.StreamID)
+	// UsesStatistics adds the statistics of expired points to windows, and to the extent of the data.
+	UsesStatistics bool
+	// ObserveExpiry, if not nil, receives the stream of each page that lacks expired data before end. Calls can be concurrent.
+	ObserveExpiry func(id series.StreamID, end int64)
 }
 
 // NewReader returns a Reader of the live streams.

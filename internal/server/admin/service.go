@@ -44,6 +44,7 @@ type TreeStore interface {
 	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
 	CountContent(ctx context.Context, roots [][]byte) (series.SnapshotCost, error)
 	RequireAppliedDeletions(ctx context.Context, root []byte) error
+	EstimateExpiry(ctx context.Context, root []byte, getCutoffs func(series.Stream) tree.Cutoffs) ([]series.ExpiringStream, error)
 	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
 	PlanPreference(ids []series.StreamID, intervals []series.Interval, run, copyID series.RunID) *tree.Preference
 }

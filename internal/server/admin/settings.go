@@ -24,7 +24,7 @@ func (s *Service) SetRetention(ctx context.Context, request *pb.SetRetentionRequ
 }
 
 // changeSetting commits decide, which gives the setting called name a new value.
-func (s *Service) changeSetting(ctx context.Context, message *pb.CallTicket, name string, value time.Duration, decide cluster.Decision) error {
+func (s *Service) changeSetting(ctx context.Context, message *pb.CallTicket, name string, value any, decide cluster.Decision) error {
 	ticket, err := s.resolveTicket(message)
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (s *Service) changeSetting(ctx context.Context, message *pb.CallTicket, nam
 	if err != nil {
 		return series.AsError(err).WithPrefix("set the %s to %v", name, value)
 	}
-	slog.Info("set the "+name, "retention", updated.Settings.Retention, "previous", current.Settings.Retention,
+	slog.Info("set the "+name, "value", value, "retention", updated.Settings.Retention, "previous", current.Settings.Retention,
 		"undo_period", updated.GetUndoPeriod(), "previous_undo_period", current.GetUndoPeriod())
 	// A restore that brought back a shorter duration would delete points.
 	if err := s.saveCheckpoint(ctx, updated); err != nil {

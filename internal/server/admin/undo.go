@@ -132,11 +132,7 @@ func (s *Service) makeDeletionsPermanent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	indexes := make([]uint32, len(state.Ranges))
-	for index := range indexes {
-		indexes[index] = uint32(index)
-	}
-	return s.snapshots.CallOwners(ctx, indexes, func(ctx context.Context, node peer.Node, owned []uint32) error {
+	return s.snapshots.CallOwners(ctx, listRangeIndexes(state), func(ctx context.Context, node peer.Node, owned []uint32) error {
 		_, err := node.UndoOwnDeletions(ctx, &pb.UndoDeletionsRequest{ExpiredRanges: owned, SettingsRevision: state.Settings.Revision})
 		return err
 	})

@@ -38,6 +38,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/server/node/subscription"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -120,6 +121,8 @@ type Dependencies struct {
 	EncodeParquet func(context.Context, series.Stream, series.Points) ([]byte, error)
 	// IsAuditObjectIntact is audit.IsIntact.
 	IsAuditObjectIntact func(name string, content []byte) bool
+	// ReadFlags is query.Peers.ReadFlags.
+	ReadFlags func(context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
 	// FinishRequests, if set, is called after the drain at the end of Run, with its context.
 	// The ranges that no other node took are served until it returns.
 	FinishRequests func(context.Context)

@@ -24,7 +24,7 @@ func (n *Node) connectAdministration(dependencies Dependencies) {
 				return dependencies.NewTreeStore(objects, cacheBytes)
 			},
 			Snapshots: snapshots, Diagnostics: n.diagnostics, GetOwner: func() (maintenance.Owner, error) { return n.getOwner() },
-			SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
+			ReadFlags: dependencies.ReadFlags, SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
 		})
 		return n.maintenance
 	}

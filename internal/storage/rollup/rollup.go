@@ -6,6 +6,7 @@ package rollup
 
 import (
 	"math"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/internal/storage/summary"
@@ -51,6 +52,13 @@ func (r *Rollup) AddVectors(sum *angle.VectorSum, totals *Totals, fullTurn float
 	sum.Sine += totals.Vectors.Sine
 	sum.Cosine += totals.Vectors.Cosine
 	sum.Count += totals.Vectors.Count
+}
+
+// Extent describes all rollups of a stream. It is zero if there are none.
+type Extent struct {
+	Span series.Interval
+	// No multiple of Width divides one.
+	Width time.Duration
 }
 
 // Summarize returns the summary of rollups, which are in time order.

@@ -106,7 +106,7 @@ func (r *testRange) flushAllSteps(undo stepSource, stepBytes int, afterStep func
 		step, err := undo.PrepareStep(r.Context(), r.state.Root, stepBytes)
 		require.NoError(r, err)
 		r.flushCount++
-		update := RangeUpdate{RangeState: treeread.RangeState{Root: r.state.Root, Deltas: step.Deltas}, Range: 7, Undone: step.Undone}
+		update := RangeUpdate{RangeState: treeread.RangeState{Root: r.state.Root, Deltas: step.Deltas}, Range: 7, Undone: step.Undone, RestoredExpiries: step.RestoredExpiries, WritesIndex: r.writesIndex}
 		roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
 		require.NoError(r, err)
 		r.state.Root = roots[0]

@@ -184,6 +184,14 @@ func (r remoteServer) SetRetention(
 	return callNode(ctx, r, peer.Node.SetRetention, request)
 }
 
+func (r remoteServer) ChangeRetentionRule(ctx context.Context, request *pb.ChangeRetentionRuleRequest) (*pb.ChangeRetentionRuleResponse, error) {
+	return callNode(ctx, r, peer.Node.ChangeRetentionRule, request)
+}
+
+func (r remoteServer) PreviewRetention(ctx context.Context, request *pb.PreviewRetentionRequest) (*pb.PreviewRetentionResponse, error) {
+	return callNode(ctx, r, peer.Node.PreviewRetention, request)
+}
+
 func (r remoteServer) CaptureRanges(
 	ctx context.Context, request *pb.CaptureRangesRequest,
 ) (*pb.CaptureRangesResponse, error) {

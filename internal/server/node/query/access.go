@@ -40,6 +40,9 @@ func predictAccess(request *pb.QueryRequest, pageBytes int) treeread.Access {
 		if kind.Describe.GetSubject() == pb.QueryRequest_Describe_SUBJECT_METADATA {
 			return treeread.Access{Kind: treeread.AccessMetadata}
 		}
+		if kind.Describe.GetSubject() == pb.QueryRequest_Describe_SUBJECT_STATISTICS {
+			return treeread.Access{}
+		}
 		return treeread.Access{Kind: treeread.AccessConflicts}
 	default:
 		return treeread.Access{}

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
@@ -42,7 +43,8 @@ type pageBuilder struct {
 	interval       series.Interval
 	page           *pb.Page
 	remainingBytes int
-	deadline       time.Time // Zero before the first element.
+	deadline       time.Time          // Zero before the first element.
+	expiry         *treeformat.Expiry // It is set by openExpiry, and can be nil.
 }
 
 func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, responseBytes int) *pageBuilder {
@@ -53,6 +55,9 @@ func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, 
 }
 
 func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, streamExists bool) (err error) {
+	if err := b.openExpiry(ctx, request); err != nil {
+		return err
+	}
 	var hasConflicts func() bool
 	b.reader, hasConflicts = b.reader.WatchConflicts(b.interval)
 	switch kind := request.Kind.(type) {
@@ -75,7 +80,7 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 	case *pb.QueryRequest_Completeness_:
 		err = b.addCompleteness(ctx, kind.Completeness.GetRate(), int(kind.Completeness.GetMaxGaps()))
 	case *pb.QueryRequest_Nearest_:
-		err = b.addNearest(ctx, kind.Nearest)
+		err = b.addNearest(ctx, kind.Nearest, request.UsesStatistics)
 	case *pb.QueryRequest_Describe_:
 		err = b.addDescription(ctx, kind.Describe.GetSubject(), streamExists)
 	default:
@@ -226,6 +231,8 @@ func (b *pageBuilder) addDescription(ctx context.Context, subject pb.QueryReques
 		err = b.reader.Conflicts(ctx, b.interval, b.addConflict)
 	case pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS:
 		b.page.HasConflicts, err = b.reader.HasConflicts(ctx, b.interval)
+	case pb.QueryRequest_Describe_SUBJECT_STATISTICS:
+		err = b.addStatistics(ctx)
 	default:
 		err = series.Errorf(series.CodeInvalid, "the query has the unknown subject %d", subject)
 	}
@@ -241,16 +248,18 @@ func (b *pageBuilder) addMetadata(ctx context.Context) error {
 	return err
 }
 
-func (b *pageBuilder) addNearest(ctx context.Context, request *pb.QueryRequest_Nearest) (err error) {
-	var point series.Point
+func (b *pageBuilder) addNearest(ctx context.Context, request *pb.QueryRequest_Nearest, usesStatistics bool) (err error) {
+	point := new(series.Point)
 	if direction := series.Direction(request.GetDirection()); request.GetIgnoresValue() {
 		point.Time, err = b.reader.FindNearestTime(ctx, request.GetTime(), direction)
 	} else {
-		point, b.page.HasConflicts, err = b.reader.NearestWithConflict(ctx, request.GetTime(), direction)
+		*point, b.page.HasConflicts, err = b.reader.NearestWithConflict(ctx, request.GetTime(), direction)
 	}
 	if series.HasCode(err, series.CodeNotFound) {
-		return nil
+		point, err = nil, nil
 	}
-	b.page.Chunks = []*pb.Chunk{pb.NewColumnChunk(series.Points{Times: []int64{point.Time}, Values: []float64{point.Value}})}
+	if point = b.checkNearest(request, usesStatistics, point); point != nil {
+		b.page.Chunks = []*pb.Chunk{pb.NewColumnChunk(series.Points{Times: []int64{point.Time}, Values: []float64{point.Value}})}
+	}
 	return err
 }

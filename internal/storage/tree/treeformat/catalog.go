@@ -319,6 +319,3 @@ func (c Catalog) ForgetNames() []series.Stream {
 	}
 	return streams
 }
-
-// GetTops returns nil for an unknown stream.
-func (c Catalog) GetTops(id series.StreamID) []Entry { return c.GetTrees(id)[PointTree] }

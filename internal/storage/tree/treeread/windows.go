@@ -190,6 +190,15 @@ func (r *Reader) scanSummaries(ctx context.Context, interval series.Interval, wi
 		}
 		return err
 	}
+	err := r.visitRollupSummaries(ctx, interval, grid, func(added *summary.Summary) error {
+		err := advanceTo(added.First)
+		total.Extend(added)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	interval = r.clipToPoints(interval)
 	c := r.newCursor(ctx, interval, grid.fitsInWindow)
 	defer c.Close()
 	c.Loader.Prefetched, c.usesSections, c.acceptsPartial = upperNodes, true, r.estimatedBand.newEstimateTest(interval, grid)
@@ -204,7 +213,7 @@ func (r *Reader) scanSummaries(ctx context.Context, interval series.Interval, wi
 		needsMany := float64(width) < fullNodeSpan && float64(querySpan) > fullNodeSpan
 		return needsMany && !grid.endsBetweenLeaves(&node.Summary, &r.Store.Shape)
 	}
-	err := c.VisitPieces(interval.End, func(next *Piece) error {
+	err = c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
 			added := clipSummary(next.Summary, interval)
 			err := advanceTo(added.First)

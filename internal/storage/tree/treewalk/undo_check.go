@@ -37,7 +37,7 @@ func (w *differenceWalk) checkUndoLog(encodedRoot, encodedBase []byte) ([]Damage
 	}
 	retainedTops := map[treeformat.Pointer][]treeformat.Entry{}
 	for _, record := range baseRecords {
-		retainedTops[record.Deltas] = record.Tops
+		retainedTops[record.Deltas] = slices.Concat(record.Tops, record.Expiry.GetRollups())
 	}
 	isSameBlob := func(a, b treeformat.Entry) bool { return a.Pointer == b.Pointer }
 	log := &verifier{Verification: new(Verification), loader: w.loader, walk: w}
@@ -45,11 +45,11 @@ func (w *differenceWalk) checkUndoLog(encodedRoot, encodedBase []byte) ([]Damage
 		results := make([]Verification, len(page))
 		err := w.loader.Store.Executor.ForEach(len(page), maxWalkedStreams, func(index int) error {
 			record := &page[index]
-			if tops, isShared := retainedTops[record.Deltas]; isShared && slices.EqualFunc(tops, record.Tops, isSameBlob) {
+			if tops, isShared := retainedTops[record.Deltas]; isShared && slices.EqualFunc(tops, slices.Concat(record.Tops, record.Expiry.GetRollups()), isSameBlob) {
 				return nil
 			}
 			v := &verifier{Verification: &results[index], loader: w.loader, walk: w}
-			return v.verifyUndoRecord(record, baseStreams.GetTops(record.Stream.ID))
+			return v.verifyUndoRecord(record, baseStreams.GetTrees(record.Stream.ID))
 		})
 		for _, result := range results {
 			log.Damages = append(log.Damages, result.Damages...)

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -75,7 +76,7 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	}
 	return v.verifyUndoLog(&root, func(page treeformat.UndoPage) (err error) {
 		for index := 0; index < len(page) && err == nil; index++ {
-			err = v.verifyUndoRecord(&page[index], nil)
+			err = v.verifyUndoRecord(&page[index], treeformat.Trees{})
 		}
 		return err
 	})
@@ -133,7 +134,16 @@ func (v *verifier) verifyTrees(root *treeformat.RangeRoot, metadata []series.Str
 	for index := 0; index < len(streams) && err == nil; index++ {
 		id := streams[index].ID
 		v.StreamCount++
-		err = v.selectStream(describeStream(metadata, id)).verifyEntries(streams[index].Tops, baseStreams.GetTops(id))
+		err = v.selectStream(describeStream(metadata, id)).verifyStream(streams[index].GetTrees(), baseStreams.GetTrees(id))
+	}
+	return err
+}
+
+// verifyStream takes a result of selectStream.
+func (v *verifier) verifyStream(trees, base treeformat.Trees) (err error) {
+	for index := 0; index < len(trees) && err == nil; index++ {
+		v.location.HasRollups = index == treeformat.RollupTree
+		err = v.verifyEntries(trees[index], base[index])
 	}
 	return err
 }
@@ -159,7 +169,7 @@ func (v *verifier) countEntry(subtree *treeformat.Entry) {
 	if v.location.Kind != DamagedTree {
 		return
 	}
-	if v.addReference(&subtree.Pointer); subtree.Height == 0 {
+	if v.addReference(&subtree.Pointer); subtree.Height == 0 && !v.location.HasRollups {
 		v.PointCount += subtree.Count
 	}
 }
@@ -233,7 +243,12 @@ func (v *verifier) verifyEntries(entries, base []treeformat.Entry) error {
 func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte, base []treeformat.Entry) (err error) {
 	var actual summary.Summary
 	var children []treeformat.Entry
-	if target.Height == 0 {
+	if target.Height == 0 && v.location.HasRollups {
+		rollups, err := rollup.Decode(blob, nil)
+		if actual = rollup.Summarize(rollups); err != nil {
+			return blobio.NewCorruptionError(&target.Pointer, err)
+		}
+	} else if target.Height == 0 {
 		if v.points, err = (treeread.Part{Entry: target, Block: blob}).Decode(v.points); err != nil {
 			return err
 		}

@@ -42,8 +42,8 @@ func (v *verifier) verifyUndoLog(root *treeformat.RangeRoot, verifyRecords func(
 	return err
 }
 
-// verifyUndoRecord checks what an undo of the record's deletions can read, apart from the subtrees that baseTops reaches.
-func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord, baseTops []treeformat.Entry) error {
+// verifyUndoRecord checks what an undo of the record's deletions can read, apart from the subtrees that base reaches.
+func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord, base treeformat.Trees) error {
 	retained := v.selectStream(record.Stream)
 	retained.location.Kind, retained.location.UndoRecord = DamagedDeletedPoints, record.Deltas
 	var deleted []series.Interval
@@ -55,7 +55,7 @@ func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord, baseTops []tr
 	if err := retained.recordBlobDamage(DamagedUndoRecord, &record.Deltas, err); err != nil {
 		return err
 	}
-	return retained.verifyEntries(record.Tops, baseTops)
+	return retained.verifyStream(record.GetTrees(), base)
 }
 
 func (v *verifier) verifyDeferredBlobs(root *treeformat.RangeRoot, metadata []series.Stream) error {

@@ -1,0 +1,185 @@
+//go:build e2e
+
+package gc_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The devices have 120 frames a second in the first deviceSeconds of each of these hours before the test. The rules keep the points of the last.
+var deviceAges = []time.Duration{72 * time.Hour, 6 * time.Hour, 2 * time.Hour}
+
+const deviceSeconds = 300
+
+// writeDevice returns the streams status, magnitude and angle.
+func (c *testCluster) writeDevice(prefix string, hour time.Time) []series.Stream {
+	streams := []series.Stream{series.Named(prefix + "status"), series.Named(prefix + "magnitude"), series.Named(prefix + "angle")}
+	streams[2].Tags = map[string]string{"unit": "deg"}
+	random := rand.New(rand.NewPCG(1, 2))
+	for index, stream := range streams {
+		var points series.Points
+		for _, age := range deviceAges {
+			for frame := range int64(120 * deviceSeconds) {
+				value := []float64{0, 7200 + 50*random.Float64(), math.Mod(float64(frame)*0.31+random.Float64(), 360) - 180}[index]
+				if isFlagged := frame%5000 < 200 || frame%777 == 0; isFlagged && index == 0 {
+					value = 0x8000
+				} else if index > 0 && frame%1001 == 0 {
+					value = math.NaN()
+				}
+				points.Times, points.Values = append(points.Times, hour.Add(-age).UnixNano()+frame*1e9/120), append(points.Values, float64(float32(value)))
+			}
+		}
+		c.requireNoError(c.writeRun(c.t.Context(), []series.Stream{stream}, points))
+	}
+	return streams
+}
+
+func (c *testCluster) get(format string, arguments ...any) (status int, warnings, body string) {
+	response, err := http.Get(strings.Split(c.URL(), ",")[0] + "/v1/" + fmt.Sprintf(format, arguments...))
+	c.requireNoError(err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	c.requireNoError(err)
+	return response.StatusCode, fmt.Sprint(response.Header.Values("Phasordb-Warning"), response.Trailer), string(data)
+}
+
+func requireSameWindows(t *testing.T, expected, actual [][]series.Window) {
+	t.Helper()
+	for stream := range expected {
+		require.Len(t, actual[stream], len(expected[stream]))
+		for index, a := range actual[stream] {
+			b := expected[stream][index]
+			require.Equal(t, []any{b.Start, b.Count, b.NonFinite}, []any{a.Start, a.Count, a.NonFinite})
+			require.InDeltaSlice(t, []float64{b.Min, b.Max, b.Mean, b.StdDev}, []float64{a.Min, a.Max, a.Mean, a.StdDev}, 1e-7, "stream %d, window %d", stream, index)
+		}
+	}
+}
+
+func TestRetentionRules(t *testing.T) {
+	c, ctx, hour := startCluster(t), t.Context(), time.Now().Truncate(time.Hour)
+	streams := slices.Concat(c.writeDevice("dist/a/", hour), c.writeDevice("dist/b::", hour))
+	ids, exempt := series.ListIDs(streams), series.ListIDs(c.writeDevice("dist/exempt/", hour))
+	const periodPoints = 120 * deviceSeconds
+	start, end := hour.Add(-deviceAges[0]).UnixNano(), hour.UnixNano()
+	readWindows := func(connection *client.Client) (windows [][]series.Window) {
+		for _, width := range []time.Duration{time.Second, 7 * time.Second, time.Minute, 72 * time.Hour} {
+			for _, view := range []*client.Client{connection, connection.WithFlaggedSamples(), connection.WithArithmeticMeans()} {
+				results, err := view.WindowsMany(ctx, ids, series.Interval{Start: start, End: end}, width)
+				require.NoError(t, err)
+				windows = append(windows, results...)
+			}
+		}
+		return windows
+	}
+	waitForPoints := func(periodCount uint64) {
+		c.waitForVerification(func(result *client.Verification) bool { return result.PointCount == periodCount*periodPoints })
+	}
+	expected := readWindows(c.client)
+	rule := []string{"set", "--prefix", "dist/", "--raw", "4h", "--statistics", "1s:10y"}
+	c.requireOutput("forever", "retention", "set", "--prefix", "dist/exempt/", "--raw", "forever")
+
+	t.Run("DryRun", func(t *testing.T) {
+		output, err := c.runCommand("retention", append(rule, "--dry-run")...)
+		require.NoError(t, err)
+		require.Contains(t, output, "applies to 6 streams, of which 4 have data that is too old")
+		require.Regexp(t, `"dist/b::angle" +72\d\d\d +\d+ kB`, output)
+		for _, refused := range [][]string{rule, {"set", "--raw", "4h"}, {"set", "--prefix", "a", "--raw", "0"}, {"remove", "--prefix", "unknown"},
+			{"set", "--prefix", "a", "--raw", "1h", "--statistics", "7s:1y"}, {"set", "--prefix", "a", "--raw", "1h", "--statistics", "1s"}} {
+			_, err := c.runCommand("retention", refused...)
+			require.Error(t, err, refused)
+		}
+		waitForPoints(27)
+	})
+	c.requireOutput("", "snapshot", "create", "before")
+	c.requireOutput("1s:3650d", "retention", append(rule, "--yes")...)
+	waitForPoints(19)
+
+	t.Run("SameWindows", func(t *testing.T) {
+		observed := c.client.WithExpiryObserver(func(id series.StreamID, _ int64) { t.Errorf("the windows of %s are incomplete", id) })
+		requireSameWindows(t, expected, readWindows(observed))
+		for _, name := range []string{"dist/a/magnitude", "dist/b::magnitude"} {
+			status, warnings, body := c.get("windows?stream=%s&max_windows=500&exclude_status=none", name)
+			require.Equal(t, http.StatusOK, status, body)
+			require.NotContains(t, warnings, "expired")
+			var result struct{ Count, Non_finite []int } //nolint:revive // These are the names in JSON.
+			require.NoError(t, json.Unmarshal([]byte(body), &result))
+			total := 0
+			for _, count := range slices.Concat(result.Count, result.Non_finite) {
+				total += count
+			}
+			require.Equal(t, 3*periodPoints, total, body)
+		}
+	})
+	t.Run("NoSilentOmission", func(t *testing.T) {
+		for _, name := range []string{"dist/a/", "dist/b::"} {
+			for _, query := range []string{"raw?stream=%sangle", "raw?stream=%sangle&format=csv", "batch/raw?prefix=%s&format=arrow", "join?prefix=%s&format=parquet",
+				"raw?stream=%sangle&rate=10", "raw?stream=%sangle&run=00000000000000000000000000000000", "completeness?prefix=%s&rate=120",
+				"excursions?stream=%smagnitude&above=7249.9", "windows?stream=%sangle&width=1s&mean=circular", "conflicts?prefix=%s",
+				`windows?quantity=2*"%smagnitude"&width=1s`, "aggregate?stream=%smagnitude"} {
+				query = fmt.Sprintf(query, name)
+				status, warnings, body := c.get("%s&start=%d&end=%d", query, start, end)
+				require.Equal(t, http.StatusOK, status, "%s: %.300s", query, body)
+				require.Contains(t, warnings, "expired", query)
+				_, warnings, _ = c.get("%s&start=%d&end=%d", query, hour.Add(-3*time.Hour).UnixNano(), end)
+				require.NotContains(t, warnings, "expired", query)
+			}
+			_, warnings, _ := c.get("nearest?stream=%sangle&time=%d", name, start)
+			require.Contains(t, warnings, "expired")
+			_, warnings, _ = c.get("latest?stream=%sangle", name)
+			require.NotContains(t, warnings, "expired")
+			for _, refused := range []string{fmt.Sprint("width=500ms&start=", start), fmt.Sprint("width=1s&start=", start+1e8), fmt.Sprint("width=1s&exclude_status=0x8001&start=", start)} {
+				status, _, body := c.get("windows?stream=%smagnitude&%s&end=%d", name, refused, end)
+				require.Equal(t, http.StatusBadRequest, status, refused)
+				require.Contains(t, body, "expired")
+			}
+		}
+	})
+	t.Run("SnapshotKeepsPoints", func(t *testing.T) {
+		_, warnings, body := c.get("completeness?stream=dist/a/angle&rate=120&snapshot=before&exclude_status=none&start=%d&end=%d", start, end)
+		require.NotContains(t, warnings, "expired")
+		require.Contains(t, body, fmt.Sprint(3*periodPoints))
+		c.requireOutput("", "snapshot", "delete", "before")
+	})
+	t.Run("RepeatedWritesCountOnce", func(t *testing.T) {
+		c.writeDevice("dist/a/", hour)
+		c.requireOutput("", "snapshot", "create", "flushed", "--prefix", "dist/a/")
+		waitForPoints(19)
+		requireSameWindows(t, expected, readWindows(c.client))
+	})
+	t.Run("Undo", func(t *testing.T) {
+		c.requireOutput("", "delete", "dist/a/angle", "--all")
+		windows, err := c.client.Windows(ctx, ids[2], series.Interval{Start: start, End: end}, time.Minute)
+		require.NoError(t, err)
+		require.Empty(t, windows)
+		c.requireOutput("", "deletions", "undo", "dist/a/angle")
+		requireSameWindows(t, expected, readWindows(c.client))
+	})
+	t.Run("StatisticsExpire", func(t *testing.T) {
+		c.requireOutput("1s:1d", "retention", "set", "--prefix", "dist/", "--raw", "4h", "--statistics", "1s:1d", "--yes")
+		waitForPoints(17)
+		require.Eventually(t, func() bool {
+			windows, err := c.client.Windows(ctx, ids[1], series.Interval{Start: start, End: end}, time.Hour)
+			return err == nil && len(windows) == 2
+		}, waitTimeout, 100*time.Millisecond)
+		_, warnings, _ := c.get("windows?stream=dist/a/magnitude&width=1h")
+		require.Contains(t, warnings, "expired")
+		points, err := c.client.Raw(ctx, exempt[1], series.AllTime)
+		require.NoError(t, err)
+		require.Len(t, points.Times, 3*periodPoints)
+		c.requireOutput("Retention is off", "retention", "off")
+	})
+}

@@ -1,0 +1,42 @@
+package quantity
+
+import (
+	"context"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/storage/rollup"
+	"github.com/phasordb/phasordb/series"
+)
+
+// ReadFlags returns the times in interval that the status stream of each of stored excludes, or nil if it has none.
+func (r Reader) ReadFlags(ctx context.Context, stored []*Quantity, interval series.Interval) ([]*rollup.Flags, error) {
+	ids, grid := series.ListIDs(listStatusStreams(stored...)), CoverInterval(interval)
+	windows, err := r.Source.EstimateWindows(ctx, ids, grid.Interval, grid.Width, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	flags := make([]rollup.Flags, len(ids))
+	err = r.Source.GetScheduler().ForEach(ctx, len(ids), selectScanCount(ctx), func(ctx context.Context, index int) error {
+		if !slices.ContainsFunc(windows[index], r.mayExclude) {
+			return nil
+		}
+		for points, err := range (Reader{Source: r.Source}).ScanPoints(ctx, FromStream(series.Stream{ID: ids[index]}), interval) {
+			if err != nil {
+				return err
+			}
+			for row, word := range points.Values {
+				if series.IsFlagged(word, r.StatusMask) {
+					flags[index].AddTime(points.Times[row])
+				}
+			}
+		}
+		return nil
+	})
+	results := make([]*rollup.Flags, len(stored))
+	for index, q := range stored {
+		if source := q.inputs[0]; source.getColumnKey().isFiltered {
+			results[index] = &flags[slices.Index(ids, source.status.ID)]
+		}
+	}
+	return results, err
+}

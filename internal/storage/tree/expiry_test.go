@@ -1,0 +1,315 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
+	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
+	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
+	"github.com/phasordb/phasordb/series"
+)
+
+// commonWidth is a multiple of each width of TestRollupsMatchTheModel.
+const commonWidth = 60
+
+var expiringAngle = series.Stream{ID: testIDs[0], Name: "a", Tags: map[string]string{"unit": "deg"}}
+
+func isTimeFlagged(time int64) bool { return time%97 < 9 && time%97 > -9 || time%31 == 0 }
+
+// planExpiry returns one step, in which isTimeFlagged selects the flagged samples.
+func (r *testRange) planExpiry(cutoffs Cutoffs) (work Maintenance, hasMore bool) {
+	readFlags := func(_ context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
+		flags := new(rollup.Flags)
+		for time := max(interval.Start, interval.End-1<<16); time < interval.End && cutoffs.Width <= commonWidth; time++ {
+			if isTimeFlagged(time) {
+				flags.AddTime(time)
+			}
+		}
+		return slices.Repeat([]*rollup.Flags{flags}, len(streams)), nil
+	}
+	work.Expiry = new(Expiry)
+	policy := ExpiryPolicy{GetCutoffs: func(series.Stream) Cutoffs { return cutoffs }, ReadFlags: readFlags}
+	hasMore, err := r.store.PlanExpiry(r.Context(), r.state.Root, policy, func(changes ExpiryChanges) error {
+		work.Expiry.AddChanges(7, changes)
+		return nil
+	})
+	require.NoError(r, err)
+	return work, hasMore
+}
+
+func (r *testRange) expireAll(cutoffs Cutoffs) {
+	for hasMore := true; hasMore; {
+		var work Maintenance
+		work, hasMore = r.planExpiry(cutoffs)
+		r.flush(work)
+	}
+}
+
+// rollupModel has the points of one stream, and those of each of its rollups.
+type rollupModel struct {
+	*testRange
+	*rand.Rand
+	points     map[int64]float64
+	rollups    [][]series.Point
+	start, end int64
+	width      int64 // It joins all widths so far.
+	deletionID series.DeletionID
+}
+
+func (m *rollupModel) drawInterval() series.Interval {
+	start := m.start + m.Int64N(m.end-m.start+1)
+	return series.Interval{Start: start, End: start + 1 + m.Int64N([]int64{5, 100, m.end - m.start + 1}[m.IntN(3)])}
+}
+
+func (m *rollupModel) writeRandomly() {
+	interval := series.Interval{Start: m.end, End: m.end + m.Int64N(3000)}
+	if m.IntN(3) == 0 {
+		interval = m.drawInterval()
+	}
+	buffer := m.getBuffer(expiringAngle.ID)
+	buffer.Describe(expiringAngle)
+	for time, maxStep := interval.Start, []int64{1, 4, 50}[m.IntN(3)]; time < interval.End; time += 1 + m.Int64N(maxStep) {
+		if m.points[time] = angle.Wrap(float64(time%3600)+m.Float64(), angle.DegreesPerTurn); m.IntN(20) == 0 {
+			m.points[time] = math.NaN()
+		}
+		buffer.AppendPoint(time, m.points[time])
+	}
+	m.end = max(m.end, interval.End)
+}
+
+// deleteRandomly returns the function that reverts the model.
+func (m *rollupModel) deleteRandomly() (revert func()) {
+	points, rollups, width := maps.Clone(m.points), slices.Clone(m.rollups), m.width
+	m.deletionID++
+	deletion := memtable.MarkedDeletion{Mark: memtable.Mark{ID: m.deletionID, Time: 1}, Interval: m.drawInterval()}
+	if m.IntN(6) == 0 {
+		deletion.Interval, deletion.DeletesStream, m.width = series.AllTime, true, 0
+	}
+	m.getBuffer(expiringAngle.ID).Delete(deletion)
+	m.removeOverlapping(deletion.Interval, deletion.Interval)
+	return func() { m.points, m.rollups, m.width = points, rollups, width }
+}
+
+func (m *rollupModel) removeOverlapping(ofPoints, ofRollups series.Interval) {
+	maps.DeleteFunc(m.points, func(time int64, _ float64) bool { return time >= ofPoints.Start && time < ofPoints.End })
+	m.rollups = slices.DeleteFunc(m.rollups, func(points []series.Point) bool {
+		return points[0].Time < ofRollups.End && points[len(points)-1].Time >= ofRollups.Start
+	})
+}
+
+func (m *rollupModel) expireRandomly() {
+	cutoffs := Cutoffs{Width: []int64{4, 12, 20}[m.IntN(3)], StatisticsBefore: series.MinTime}
+	if cutoffs.PointsBefore = rollup.AlignDown(m.drawInterval().Start, cutoffs.Width); m.IntN(4) == 0 {
+		cutoffs.StatisticsBefore = min(rollup.AlignDown(m.drawInterval().Start-1000, cutoffs.Width), cutoffs.PointsBefore)
+	}
+	m.flush(Maintenance{})
+	if cutoffs.StatisticsBefore == series.MinTime { // A mutation is flushed between the plan and its commit.
+		stale, _ := m.planExpiry(cutoffs)
+		[]func(){m.writeRandomly, func() { m.deleteRandomly() }, m.relocateAll}[m.IntN(3)]()
+		m.flush(Maintenance{})
+		m.flush(stale)
+	}
+	m.expireAll(cutoffs)
+
+	m.removeOverlapping(series.Interval{Start: series.MinTime, End: cutoffs.StatisticsBefore},
+		series.Interval{Start: series.MinTime, End: rollup.AlignDown(cutoffs.StatisticsBefore, max(m.width, 1))})
+	stored, groups := m.rollups, map[[2]int64][]series.Point{}
+	for _, time := range slices.Sorted(maps.Keys(m.points)) {
+		if time >= cutoffs.PointsBefore {
+			break
+		}
+		index, _ := slices.BinarySearchFunc(stored, time, func(points []series.Point, time int64) int { return int(points[len(points)-1].Time - time) })
+		if key := [2]int64{rollup.AlignDown(time, cutoffs.Width), int64(index)}; index == len(stored) || stored[index][0].Time > time {
+			groups[key] = append(groups[key], series.Point{Time: time, Value: m.points[time]})
+		}
+		delete(m.points, time)
+		m.width = rollup.JoinWidths(m.width, cutoffs.Width)
+	}
+	m.rollups = slices.AppendSeq(slices.Clone(stored), maps.Values(groups))
+	slices.SortFunc(m.rollups, func(a, b []series.Point) int { return int(a[0].Time - b[0].Time) })
+}
+
+func computeAngleWindow(start int64, points []series.Point) series.Window {
+	var columns series.Points
+	for _, point := range points {
+		columns.Times, columns.Values = append(columns.Times, point.Time), append(columns.Values, point.Value)
+	}
+	total := summary.Compute(columns.Times, columns.Values)
+	window := total.ToWindow(start)
+	if angle.MayContainWrap(window, angle.DegreesPerTurn) {
+		var sum angle.VectorSum
+		sum.AddAngles(columns.Values, angle.DegreesPerTurn)
+		sum.SetStatistics(&window, angle.DegreesPerTurn)
+	}
+	return window
+}
+
+func isSimilarWindow(a, b series.Window) bool {
+	isSimilar := func(x, y float64) bool { return math.Abs(x-y) < 1e-4 || math.IsNaN(x) && math.IsNaN(y) }
+	return a.Start == b.Start && a.Count == b.Count && a.NonFinite == b.NonFinite &&
+		isSimilar(a.Min, b.Min) && isSimilar(a.Max, b.Max) && isSimilar(a.Mean, b.Mean) && isSimilar(a.StdDev, b.StdDev)
+}
+
+// checkState compares the rollups and the windows in interval, whose bounds are multiples of commonWidth.
+func (m *rollupModel) checkState(state RangeState, interval series.Interval) {
+	ctx := m.Context()
+	reader, err := m.store.OpenStream(ctx, state, expiringAngle.ID)
+	if series.HasCode(err, series.CodeNotFound) {
+		require.Zero(m, len(m.points)+len(m.rollups))
+		return
+	}
+	require.NoError(m, err)
+	expiry, err := reader.ReadExpiry(ctx)
+	require.NoError(m, err)
+	reader = reader.WithRollups(expiry)
+	var actualCounts, expectedCounts [][3]int64
+	require.NoError(m, reader.VisitRollups(ctx, interval, func(next *rollup.Rollup) error {
+		actualCounts = append(actualCounts, [3]int64{next.First, int64(next.Count), int64(next.Unflagged.Count)})
+		return nil
+	}))
+	var visible []series.Point
+	for _, points := range m.rollups {
+		if first := points[0].Time; first >= interval.Start && first < interval.End {
+			unflagged := slices.DeleteFunc(slices.Clone(points), func(point series.Point) bool { return isTimeFlagged(point.Time) })
+			visible, expectedCounts = append(visible, points...), append(expectedCounts, [3]int64{first, int64(len(points)), int64(len(unflagged))})
+		}
+	}
+	checkSlices(m, "rollups", actualCounts, expectedCounts, isEqual)
+	var raw series.Points
+	for _, time := range slices.Sorted(maps.Keys(m.points)) {
+		if time >= interval.Start && time < interval.End {
+			if raw.Times, raw.Values = append(raw.Times, time), append(raw.Values, m.points[time]); time >= expiry.GetRollupSpan().End {
+				visible = append(visible, series.Point{Time: time, Value: m.points[time]})
+			}
+		}
+	}
+	checkRaw(m, reader, interval, raw)
+	width := commonWidth << m.IntN(3)
+	var actual, expected []series.Window
+	for len(visible) > 0 {
+		start := visible[0].Time - (visible[0].Time-interval.Start)%int64(width)
+		count, _ := slices.BinarySearchFunc(visible, start+int64(width), func(point series.Point, end int64) int { return int(point.Time - end) })
+		expected, visible = append(expected, computeAngleWindow(start, visible[:count])), visible[count:]
+	}
+	require.NoError(m, reader.Windows(ctx, interval, int64(width), func(window series.Window) error {
+		actual = append(actual, window)
+		return nil
+	}))
+	require.NoError(m, reader.ApplyCircularMeans(ctx, actual, interval, int64(width), math.MaxUint64))
+	checkSlices(m, "windows", actual, expected, isSimilarWindow)
+	if index := slices.IndexFunc(expectedCounts, func(counts [3]int64) bool { return counts[1] > 1 }); index >= 0 {
+		divided := series.Interval{Start: expectedCounts[index][0] + 1, End: interval.End}
+		err := reader.Windows(ctx, divided, commonWidth, func(series.Window) error { return nil })
+		require.True(m, series.HasCode(err, series.CodeInvalid), "a start within a rollup gives %v", err)
+	}
+}
+
+// pendingDeltas presents deltas as the mutations that a takeover has inherited.
+type pendingDeltas map[series.StreamID][]memtable.Delta
+
+func (p pendingDeltas) ReadSection(_ context.Context, request SectionRequest) ([]memtable.Delta, series.Interval, error) {
+	return p[request.ID], request.Interval, nil
+}
+
+func (p pendingDeltas) ReadIdentities(context.Context) (map[series.StreamID][]memtable.Delta, error) {
+	return maps.Clone(p), nil
+}
+
+func (m *rollupModel) checkRandomly() {
+	m.takeBuffers(false)
+	interval := m.drawInterval()
+	interval = series.Interval{Start: rollup.AlignDown(interval.Start, commonWidth), End: rollup.AlignAfter(interval.End, commonWidth)}
+	m.checkState(m.state, series.Interval{Start: m.start, End: rollup.AlignAfter(m.end, commonWidth)})
+	m.checkState(RangeState{Root: m.state.Root, Pending: pendingDeltas(m.state.Deltas)}, interval)
+	if len(m.state.Deltas) == 0 && len(m.points) > 0 && m.IntN(3) == 0 {
+		selection := CopySelection{Accepts: treeread.AcceptAllStreams, Interval: interval}
+		copies, _, err := m.store.Copy(m.Context(), fmt.Sprint("snapshot/", m.Uint64()), [][]byte{m.state.Root}, selection)
+		require.NoError(m, err)
+		if expiry := m.openStream(expiringAngle.ID).Expiry; !slices.ContainsFunc(slices.Collect(maps.Keys(m.points)), func(time int64) bool { return time < expiry.GetRollupSpan().End }) {
+			m.checkState(RangeState{Root: copies[0]}, interval)
+		}
+	}
+}
+
+func TestRollupsMatchTheModel(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			origin := []int64{-6000, 18e17}[seed%2]
+			m := &rollupModel{testRange: newTestRange(t, tinyShape), Rand: rand.New(rand.NewPCG(seed, 2)), points: map[int64]float64{}, start: origin, end: origin}
+			m.writesIndex = true
+			for range 40 {
+				switch m.IntN(10) {
+				case 0, 1, 2:
+					m.writeRandomly()
+				case 3, 4, 5:
+					m.expireRandomly()
+				case 6:
+					m.deleteRandomly()
+				case 7:
+					m.flush(Maintenance{})
+					revert := m.deleteRandomly()
+					m.flush(Maintenance{})
+					m.checkRandomly()
+					m.collectGarbage()
+					m.undo(DeletionSet{{expiringAngle.ID, m.deletionID}: true}, 2000, func() {})
+					revert()
+				case 8:
+					m.flush(Maintenance{})
+					m.relocateAll()
+				default:
+					m.flush(Maintenance{ForgetDeletionsBefore: 2})
+					m.collectGarbage()
+					require.Empty(t, m.verify().Damages)
+				}
+				m.checkRandomly()
+			}
+		})
+	}
+}
+
+func TestRepairGivesUpOnlyTheDamagedRollups(t *testing.T) {
+	r, id := newTestRange(t, tinyShape), testIDs[0]
+	r.writesIndex = true
+	r.getBuffer(id).Append(makeRamp(0, 1000).Times, makeRamp(0, 1000).Values)
+	r.flush(Maintenance{})
+	r.expireAll(Cutoffs{PointsBefore: 800, StatisticsBefore: series.MinTime, Width: 10})
+	countPoints := func() (count uint64, err error) {
+		r.restart()
+		reader := r.openStream(id)
+		err = reader.WithRollups(reader.Expiry).Windows(t.Context(), series.Interval{End: 1000}, 10, func(window series.Window) error {
+			count += window.Count
+			return nil
+		})
+		return count, err
+	}
+	leaf := r.openStream(id).Expiry.Rollups[0]
+	for leaf.Height > 0 {
+		children, err := r.store.NewLoader(t.Context()).LoadChildren(&leaf)
+		require.NoError(t, err)
+		leaf = children[0]
+	}
+	r.damageBlob(leaf.Pointer)
+	_, err := countPoints()
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "%v", err)
+	verification := r.verify()
+	require.Len(t, verification.Damages, 1)
+	require.Equal(t, treewalk.DamagedTree, verification.Damages[0].Kind)
+	require.EqualValues(t, 200, verification.PointCount)
+	r.flush(Maintenance{DropsDamage: verification})
+	require.Empty(t, r.verify().Damages)
+	actual, err := countPoints()
+	require.NoError(t, err)
+	require.Equal(t, 1000-leaf.Count, actual)
+}
