@@ -153,6 +153,10 @@ func TestFilteredWindows(t *testing.T) {
 
 func (frameSource) GetScheduler() task.Scheduler { return task.System }
 
-func (s *frameSource) DescribeStatistics(_ context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
+func (frameSource) DescribeStatistics(_ context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
+	return make([]rollup.Extent, len(ids)), nil
+}
+
+func (memorySource) DescribeStatistics(_ context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
 	return make([]rollup.Extent, len(ids)), nil
 }
