@@ -17,6 +17,10 @@ const (
 	maxToleratedWait = 4 * time.Second
 	// The tolerated wait loses 1/toleranceDecayDivisor at each tick, which halves it in a second.
 	toleranceDecayDivisor = 72
+	// A cluster can have a thousand producers with one link each, whose probes would then use several processors.
+	// With fewer than manyLinkCount, a tolerated wait of up to maxLastingWait decays more slowly, in proportion.
+	manyLinkCount  = 16
+	maxLastingWait = 200 * time.Millisecond
 )
 
 // HandleProbeResult processes the outcome of a StartProbe.
@@ -27,12 +31,15 @@ func (q *Queue) HandleProbeResult(now time.Time, probe *route.Probe, isAnswered 
 
 // checkPaths reports the late links to the selector.
 func (q *Queue) checkPaths(now time.Time) {
-	q.toleratedWait -= q.toleratedWait / toleranceDecayDivisor
+	q.decayToleratedWait(now)
 	lateLatency, stallTimeout := max(q.paths.GetLateLatency(), q.toleratedWait), max(StaleRouteTimeout, q.toleratedWait)
 	isStalled := func(l *link) bool { return now.Sub(l.progressAt) > stallTimeout }
 	isInOutage := q.isInOutage()
 	var lateLinks []*link
 	for _, l := range q.links {
+		if l.isDisconnected {
+			q.paths.ReportDisconnect(now, l.address)
+		}
 		isWaiting := l.parts.length > 0 && l.address != noAddress && (!isInOutage || !l.isDisconnected)
 		if isWaiting && !l.isNodeFull(now) && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) && !q.awaitsAggregator(now, l) {
 			lateLinks = append(lateLinks, l)
@@ -60,6 +67,20 @@ func (q *Queue) checkPaths(now time.Time) {
 	q.applyPathEvents(now)
 }
 
+func (q *Queue) decayToleratedWait(now time.Time) {
+	decrement := q.toleratedWait / toleranceDecayDivisor
+	if decrement > 0 && q.toleratedWait <= maxLastingWait {
+		var activeCount time.Duration
+		for _, l := range q.links {
+			if now.Sub(l.progressAt) < maxToleratedWait {
+				activeCount++
+			}
+		}
+		decrement = decrement * min(max(activeCount, 1), manyLinkCount) / manyLinkCount
+	}
+	q.toleratedWait -= decrement
+}
+
 // awaitsAggregator reports whether l waits for the dial of its aggregator, or behind other writes to that.
 func (q *Queue) awaitsAggregator(now time.Time, l *link) bool {
 	a := l.getAggregator()
@@ -75,6 +96,7 @@ func (q *Queue) measurePath(now time.Time, l *link, acknowledgedBytes int64) {
 	}
 	if isReleased := l.timedPart.payload == nil; isReleased {
 		q.paths.RecordLatency(now.Sub(l.timedSince))
+		q.paths.ReportCaughtUp(l.address)
 		l.timedPart, l.timedSince = l.parts.last, now
 	}
 }

@@ -115,3 +115,42 @@ func TestBusyOwnerIsProbedLessOftenButAnUnreachableOneIsStillFound(t *testing.T)
 	f.answerProbes(3*time.Second, "b")
 	require.Equal(t, "b", f.getConnection("a").session.Forwarder)
 }
+
+func TestProducerWithOneLinkRarelyProbesRecurringDelays(t *testing.T) {
+	f, _ := newTwoNodeFixture(t, Config{})
+	c := f.completeHandshake("a")
+	probeCount := 0
+	for index := range uint64(500) {
+		f.takeMessage(c)
+		delay := TickInterval
+		if index%50 == 0 {
+			delay = 5 * TickInterval
+		}
+		probeCount += f.answerProbes(delay, route.Direct)
+		f.deliverResponse(c, &pb.WriteResponse{DurableCount: index + 1})
+		f.submitFrame(f.newLayout(0), 10)
+	}
+	require.LessOrEqual(t, probeCount, 4, "10 writes were late")
+}
+
+func TestRaceAddsNoForwarderAfterTheAcknowledgement(t *testing.T) {
+	f, _ := newTwoNodeFixture(t, Config{})
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	f.advanceClock(3 * TickInterval)
+	require.Len(t, f.probes, 1)
+	f.deliverResponse(c, &pb.WriteResponse{DurableCount: 1})
+	f.advanceClock(time.Second)
+	require.Len(t, f.probes, 1)
+}
+
+func TestEndedForwarderIsLeftWithoutAProbe(t *testing.T) {
+	f, _ := newTwoNodeFixture(t, Config{})
+	f.answerProbes(120*time.Millisecond, "b")
+	forwarded := f.completeHandshake("a")
+	require.Equal(t, "b", forwarded.session.Forwarder)
+	f.breakConnection(forwarded)
+	f.moveRange(1, "c")
+	f.advanceClock(TickInterval)
+	require.Equal(t, route.Direct, f.getConnection("a").session.Forwarder)
+}

@@ -31,6 +31,7 @@ type race struct {
 	alternatives []*Probe // Those that are pending.
 	forwarders   []Node   // Those that were tried.
 	roundCount   int
+	hasCaughtUp  bool // The late response has arrived on the current path.
 	// winner is the first alternative that was answered. It is selected at winsAt.
 	winner *Probe
 	winsAt time.Time
@@ -121,6 +122,8 @@ func (s *Selector) isRoundDue(now time.Time, p *path) bool {
 	r := p.race
 	age, delay := now.Sub(r.startedAt), max(s.typicalLatency, minAlternativeDelay)
 	switch {
+	case r.current != nil && r.hasCaughtUp:
+		return false
 	case r.current != nil && r.current.IsPadded:
 		return age >= paddedAlternativeDelay<<r.roundCount
 	case !s.usesAggregators(p) || r.roundCount == 0:

@@ -224,6 +224,9 @@ func (s *Selector) ReportLate(now time.Time, owner string) {
 		return
 	}
 	p.padding.recordLateness(now)
+	if p.race != nil {
+		p.race.hasCaughtUp = false
+	}
 	if neighbor := s.findReroutedNeighbor(now, p); neighbor != nil {
 		p.recovery.forwardedLatency = neighbor.recovery.forwardedLatency
 		p.padding.isEnabled = neighbor.padding.isEnabled
@@ -231,6 +234,21 @@ func (s *Selector) ReportLate(now time.Time, owner string) {
 	} else if p.canStartRace(now) && !s.isAtRaceLimit() && s.budget.hasBytes(now) {
 		s.choosePadding(now, p)
 		p.startRace(now, s.startProbe(now, p, s.getCurrentForwarder(p)))
+	}
+}
+
+// ReportCaughtUp follows the arrival of a response of owner. Until the next ReportLate, a race tries no further alternative.
+func (s *Selector) ReportCaughtUp(owner string) {
+	if p := s.pathsByOwner[owner]; p != nil && p.race != nil {
+		p.race.hasCaughtUp = true
+	}
+}
+
+// ReportDisconnect takes a failed connection to owner. If its forwarder has also lost its ranges, that has
+// probably ended, and the default path is tried at once: the probes of a thousand clients would queue for seconds.
+func (s *Selector) ReportDisconnect(now time.Time, owner string) {
+	if p := s.pathsByOwner[owner]; p != nil && p.isRerouted && p.hasForwarderLeft {
+		s.changePath(now, p, &Probe{Owner: owner, Forwarder: s.getDefaultForwarder(p), startedAt: now})
 	}
 }
 
