@@ -20,9 +20,11 @@ const (
 	// A segment retains the released records that share its log files, whose space must return
 	// within 60 s. After maxRewriteDelay, neither a busy journal nor admission postpones its rewrite.
 	maxRewriteDelay = 45 * time.Second
-	// A journal is busy while it has a large segment younger than busyDuration.
+	// A journal is busy while it has a large segment younger than busyDuration. While the group
+	// writes enough to flush within maxRewriteDelay, 1/busyShareDivisor of the mean journal's bytes suffices.
 	busyDuration      = 6 * time.Second
 	largeSegmentBytes = 8 << 20
+	busyShareDivisor  = 3
 )
 
 // ListRewrites returns a function for each segment that is due to move from the
@@ -34,14 +36,11 @@ func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error 
 	defer s.mutex.Unlock()
 	var waiting []*storedSegment
 	var recordBytes int64
-	isBusy := map[*journal]bool{}
+	isBusy := s.findBusyJournals(now)
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
 			if stored.index != nil {
 				continue
-			}
-			if stored.size >= largeSegmentBytes && now.Sub(stored.firstSeenAt) < busyDuration {
-				isBusy[j] = true
 			}
 			recordBytes += stored.size
 			if stored.awaitsRewrite() {
@@ -68,6 +67,30 @@ func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error 
 		}
 	}
 	return append(urgent, due...)
+}
+
+// findBusyJournals requires the mutex.
+func (s *Store) findBusyJournals(now time.Time) map[*journal]bool {
+	isBusy, recentBytes := map[*journal]bool{}, map[*journal]int64{}
+	var totalBytes int64
+	for _, j := range s.journals {
+		for _, stored := range j.segments {
+			if stored.index == nil && now.Sub(stored.firstSeenAt) < busyDuration {
+				isBusy[j] = isBusy[j] || stored.size >= largeSegmentBytes
+				recentBytes[j] += stored.size
+				totalBytes += stored.size
+			}
+		}
+	}
+	// Writers flush in turn at half of this limit, so each does once while the group writes that much.
+	// A record counts twice in the directory.
+	flushedBytes := min(protocol.MaxLoggedBytes, s.directoryCapacityBytes/2)
+	if totalBytes*int64(maxRewriteDelay/busyDuration) >= flushedBytes {
+		for j, sizeBytes := range recentBytes {
+			isBusy[j] = isBusy[j] || sizeBytes*busyShareDivisor*int64(len(recentBytes)) >= totalBytes
+		}
+	}
+	return isBusy
 }
 
 // markNewSegments starts the delays of new segments. Maintain calls it too, because the
