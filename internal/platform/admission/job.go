@@ -28,6 +28,12 @@ func RunBulk(ctx context.Context, taskCount int, body Task) error {
 	return runNested(ctx, Bulk, taskCount, body)
 }
 
+// RunShortTasks is Run in the class of the calling task, for tasks that usually cost less than a new goroutine and its
+// slot. They run on the calling goroutine, and on further ones only after one of them has waited or outlasted a quantum.
+func RunShortTasks(ctx context.Context, taskCount int, body Task) error {
+	return runNested(ctx, Query, taskCount, body, func(j *job) { j.startsAlone = true })
+}
+
 // RunParse is Run for one task in the class Parse.
 func RunParse(ctx context.Context, work func(context.Context) error) error {
 	return runNested(ctx, Parse, 1, func(ctx context.Context, _ int) error { return work(ctx) })
@@ -44,26 +50,27 @@ func RunInClass(ctx context.Context, class Class, work func(context.Context) err
 }
 
 // runNested gives up the slot of the calling task, if there is one.
-func runNested(ctx context.Context, class Class, taskCount int, body Task) error {
+func runNested(ctx context.Context, class Class, taskCount int, body Task, options ...func(*job)) error {
 	if parent := findWorker(ctx); parent != nil {
 		if parentClass := parent.getClass(); parentClass != Query {
 			class = parentClass
 		}
 		Release(ctx)
 	}
-	return cmp.Or(findController(ctx), Process).runJob(ctx, class, taskCount, body)
+	return cmp.Or(findController(ctx), Process).runJob(ctx, class, taskCount, body, options...)
 }
 
 // job is one call of runJob.
 type job struct {
-	controller *Controller
-	class      Class
-	ctx        context.Context
-	cancel     context.CancelFunc
-	taskCount  int
-	body       Task
-	finished   chan struct{}
-	rounds     jobRounds
+	controller  *Controller
+	class       Class
+	ctx         context.Context
+	cancel      context.CancelFunc
+	taskCount   int
+	body        Task
+	finished    chan struct{}
+	rounds      jobRounds
+	startsAlone bool // See RunShortTasks.
 
 	mutex        sync.Mutex
 	startedCount int
@@ -71,17 +78,20 @@ type job struct {
 	err          error
 }
 
-func (c *Controller) runJob(ctx context.Context, class Class, taskCount int, body Task) error {
+func (c *Controller) runJob(ctx context.Context, class Class, taskCount int, body Task, options ...func(*job)) error {
 	j := &job{
 		controller: c, class: class, ctx: ctx, cancel: func() {}, taskCount: taskCount, body: body,
 		finished: make(chan struct{}), workerCount: 1,
+	}
+	for _, apply := range options {
+		apply(j)
 	}
 	if taskCount > 1 {
 		j.ctx, j.cancel = context.WithCancel(ctx)
 		defer j.cancel()
 	}
-	for range min(taskCount, initialWorkers) - 1 {
-		j.addWorker()
+	for count := 1; count < min(taskCount, initialWorkers) && !j.startsAlone; count++ {
+		j.addWorker(initialWorkers)
 	}
 	j.runWorker()
 	if !task.TryReceive(j.finished) {
@@ -90,11 +100,11 @@ func (c *Controller) runJob(ctx context.Context, class Class, taskCount int, bod
 	return j.err
 }
 
-// addWorker starts another worker, if tasks remain. It requires a running worker.
-func (j *job) addWorker() {
+// addWorker starts another worker, if tasks remain and from 1 to limit-1 workers are running.
+func (j *job) addWorker(limit int) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if j.startedCount < j.taskCount && j.workerCount < maxWorkers {
+	if j.startedCount < j.taskCount && j.workerCount > 0 && j.workerCount < limit {
 		j.workerCount++
 		j.controller.scheduler.Go(j.runWorker)
 	}

@@ -89,6 +89,34 @@ func TestSlowWaitsOfManyTasksOverlap(t *testing.T) {
 	})
 }
 
+func TestShortTasksSpreadOnlyWhenSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		work          func(context.Context)
+		expectedCount int
+	}{
+		"short":   {func(context.Context) { time.Sleep(time.Microsecond) }, 1},
+		"long":    {func(context.Context) { time.Sleep(3 * quantum) }, initialWorkers},
+		"waiting": {func(ctx context.Context) { WaitForIO(ctx, func() { time.Sleep(3 * quantum) }) }, maxWorkers},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var mutex sync.Mutex
+				workers := map[*worker]bool{}
+				_ = RunShortTasks(WithController(t.Context(), NewController(task.System, 8)), 2*maxWorkers, func(ctx context.Context, _ int) error {
+					test.work(ctx)
+					mutex.Lock()
+					defer mutex.Unlock()
+					workers[findWorker(ctx)] = true
+					return nil
+				})
+				if len(workers) != test.expectedCount {
+					t.Errorf("the tasks ran on %d workers, expected %d", len(workers), test.expectedCount)
+				}
+			})
+		})
+	}
+}
+
 func TestGoroutinesOfATaskShareOneSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := NewController(task.System, 16)

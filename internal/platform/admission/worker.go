@@ -52,6 +52,9 @@ func findWorker(ctx context.Context) *worker {
 	return current
 }
 
+// IsInTask reports whether ctx is that of a Task.
+func IsInTask(ctx context.Context) bool { return findWorker(ctx) != nil }
+
 // WithoutTask returns a context that holds no slot, for work inside WaitForIO that calls WaitForIO itself.
 func WithoutTask(ctx context.Context) context.Context {
 	return context.WithValue(ctx, workerKey{}, nil)
@@ -103,7 +106,7 @@ func WaitForIO(ctx context.Context, wait func()) {
 	timer := controller.scheduler.AfterFunc(slowWait, func() {
 		defer close(handedOver)
 		controller.releaseSlot(current.lease, 0)
-		current.job.addWorker()
+		current.job.addWorker(maxWorkers)
 	})
 	wait()
 	if !timer.Stop() {
@@ -120,6 +123,11 @@ func (w *worker) acquireSlot(ctx context.Context) {
 	controller := w.job.controller
 	if acquired := controller.acquireSlot(ctx, w.getClass(), &w.job.rounds); acquired != nil {
 		w.lease = acquired
-		w.expiry = controller.scheduler.AfterFunc(quantum, func() { controller.releaseSlot(acquired, 0) })
+		w.expiry = controller.scheduler.AfterFunc(quantum, func() {
+			controller.releaseSlot(acquired, 0)
+			if w.job.startsAlone {
+				w.job.addWorker(initialWorkers)
+			}
+		})
 	}
 }

@@ -125,8 +125,12 @@ func (b *Buffer) prepareTail(pointCount int) {
 	if capacity-len(b.tail) >= maxTailPointBytes {
 		return
 	}
-	if capacity < fullTailBytes {
-		capacity = min(max(2*capacity+b.scaleJitter(6*capacity), minTailBytes, len(b.tail)+pointCount*usualPointBytes+maxTailPointBytes), fullTailBytes)
+	// The points so far predict the size of the others.
+	if fullBytes := max(fullTailBytes, len(b.tail)*(ChunkPoints+ChunkPoints/64)/max(int(b.tailCount), 1)); capacity < fullTailBytes {
+		capacity = min(max(2*capacity+b.scaleJitter(6*capacity), minTailBytes, len(b.tail)+pointCount*usualPointBytes+maxTailPointBytes), fullBytes)
+		if capacity > fullBytes/2 {
+			capacity = fullBytes
+		}
 	} else {
 		capacity += capacity / 4
 	}

@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
@@ -67,13 +68,36 @@ func (d Delta) Deletions() []Deletion { return d.deletions }
 func (d Delta) HasPoints() bool { return d.tailCount > 0 || len(d.chunks) > 0 }
 
 // DecodeTail returns the newest writes in new slices.
-func (d Delta) DecodeTail() multirun.Points {
+func (d Delta) DecodeTail() multirun.Points { return d.DecodeTailInto(new(multirun.Points)) }
+
+// DecodeTailInto is DecodeTail in the memory of buffer, which it enlarges if necessary.
+func (d Delta) DecodeTailInto(buffer *multirun.Points) multirun.Points {
+	buffer.Reset()
 	if d.runTails != nil {
-		return decodeRunTails(d.runTails)
+		appendRunTails(buffer, d.runTails)
+		return *buffer
 	}
-	times, values := make([]int64, d.tailCount), make([]float64, d.tailCount)
+	buffer.Times, buffer.Values = slices.Grow(buffer.Times, d.tailCount), slices.Grow(buffer.Values, d.tailCount)
+	times, values := buffer.Times[:d.tailCount], buffer.Values[:d.tailCount]
 	decodeTail(d.tail, times, values)
 	return multirun.NewOrdinary(sortPoints(times, values))
+}
+
+// EstimateFirstTime returns the earliest time of the chunks, or without any that of the tail, or series.EndOfTime.
+func (d Delta) EstimateFirstTime() int64 {
+	first := series.EndOfTime
+	for index := range d.chunks {
+		first = min(first, d.chunks[index].First)
+	}
+	if len(d.chunks) > 0 || d.tailCount == 0 {
+		return first
+	}
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	if d.runTails != nil {
+		return space.mergeRunTails(d.runTails).Times[0]
+	}
+	return space.decodeTail(d.tail, d.tailCount).Times[0]
 }
 
 // SizeBytes estimates the memory of the delta.

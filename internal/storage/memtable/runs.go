@@ -113,9 +113,8 @@ func appendRunTailChunks(chunks []Chunk, tails []runTail) []Chunk {
 	return extended
 }
 
-func decodeRunTails(tails []runTail) (points multirun.Points) {
+func appendRunTails(points *multirun.Points, tails []runTail) {
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
 	points.Append(space.mergeRunTails(tails))
-	return points
 }

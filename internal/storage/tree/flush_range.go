@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
@@ -140,25 +141,19 @@ func (f *flush) appendFlushedStreams(
 	}()
 	// The blobs that a relocation moves are adjacent for the streams of a batch, and not for one stream of a sliced flush.
 	storage := f.store.Storage
-	if moved := update.Relocation.LocateStreams(ids); len(moved) > 0 {
-		storage.Blobs.Objects = blobio.ShareReads(f.ctx, storage.Blobs.Objects, moved)
+	if expected := append(update.Relocation.LocateStreams(ids), f.locateEdgeLeaves(streams, edgeNodes)...); len(expected) > 0 {
+		storage.Blobs.Objects = blobio.ShareReads(f.ctx, storage.Blobs.Objects, expected)
 	}
-	admission.Release(ctx)
-	group := f.store.Executor.NewGroup()
-	for index := range streams {
-		f.streamTokens <- struct{}{}
-		group.Go(func() error {
-			defer func() { <-f.streamTokens }()
-			return admission.RunInClass(f.ctx, admission.Flush, func(ctx context.Context) error {
-				err := f.flushStream(update, &streams[index], &treeload.Loader{Store: &storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
-				if series.HasCode(err, series.CodeDataLoss) {
-					streams[index], err = streamFlush{damage: err}, nil
-				}
-				return err
-			})
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err = f.store.Executor.RunShortTasks(ctx, len(streams), func(ctx context.Context, index int) error {
+		f.acquireStreamToken(ctx)
+		defer func() { <-f.streamTokens }()
+		err := f.flushStream(update, &streams[index], &treeload.Loader{Store: &storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
+		if series.HasCode(err, series.CodeDataLoss) {
+			streams[index], err = streamFlush{damage: err}, nil
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	if err := admission.Yield(ctx); err != nil {
@@ -187,6 +182,16 @@ func (f *flush) appendFlushedStreams(
 	return updated, nil
 }
 
+func (f *flush) acquireStreamToken(ctx context.Context) {
+	select {
+	case f.streamTokens <- struct{}{}:
+	default:
+		admission.Release(ctx)
+		f.streamTokens <- struct{}{}
+		_ = admission.Yield(ctx) // The next read returns its error.
+	}
+}
+
 // prefetchEdges reads the nodes that an append to each stream, or a relocation, replaces at its right edge.
 func (f *flush) prefetchEdges(ctx context.Context, update *RangeUpdate, streams []streamFlush) (map[treeformat.Pointer][]treeformat.Entry, error) {
 	var edges []*treeformat.Entry
@@ -211,7 +216,9 @@ func (f *flush) prefetchEdges(ctx context.Context, update *RangeUpdate, streams 
 
 // flushStream updates one tree, and writes all of it but the short-lived edge.
 func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *treeload.Loader) (err error) {
-	id, changes := stream.result.ID, treeread.NewOverlay(stream.deltas)
+	tailBuffer := versionBuffers.Get().(*multirun.Points)
+	defer versionBuffers.Put(tailBuffer)
+	id, changes := stream.result.ID, treeread.NewOverlayIn(tailBuffer, stream.deltas)
 	if stream.stored != nil && changes.DeletesStream {
 		f.hintTrees(stream.stored.GetTrees())
 	} else if stream.stored != nil {

@@ -111,6 +111,11 @@ func (f *flush) findLatestPoint(ctx context.Context, update *RangeUpdate, stream
 	if stream.result.Latest.IsKnown && len(stream.deltas) == 0 {
 		return stream.result.Latest, nil
 	}
+	if last, isFound := changes.FindLastTailPoint(); isFound {
+		if tops := stream.result.Tops; len(tops) == 0 || tops[len(tops)-1].Last < last.Time {
+			return treeformat.LatestPoint{IsKnown: true, Value: last.Value}, nil
+		}
+	}
 	reader := treeread.Reader{Store: &f.store.StreamStore, Tops: stream.result.Tops, LatestPoint: stream.result.Latest, Changes: changes}
 	point, hasConflict, err := reader.NearestWithConflict(ctx, series.EndOfTime, series.Backward)
 	if series.HasCode(err, series.CodeNotFound) || series.HasCode(err, series.CodeDataLoss) {

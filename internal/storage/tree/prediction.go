@@ -107,3 +107,26 @@ func (c *candidateList) markTimes(times []int64) {
 		times = times[count:]
 	}
 }
+
+// locateEdgeLeaves returns the leaves at the right edges of streams that their deltas probably replace, as
+// the late frames of a device do in all of its streams. edgeNodes is the result of prefetchEdges.
+func (f *flush) locateEdgeLeaves(streams []streamFlush, edgeNodes map[treeformat.Pointer][]treeformat.Entry) (located []*treeformat.Pointer) {
+	for index := range streams {
+		stream := &streams[index]
+		if !stream.hasData || stream.stored == nil || len(stream.stored.Tops) == 0 {
+			continue
+		}
+		top, firstTime := &stream.stored.Tops[len(stream.stored.Tops)-1], stream.deltas[0].EstimateFirstTime()
+		if top.Height != 1 || firstTime < top.First {
+			continue
+		}
+		leaves := edgeNodes[top.Pointer]
+		for leafIndex := range leaves {
+			// See treeUpdate.keepsLeaf.
+			if leaf := &leaves[leafIndex]; leaf.Last >= firstTime || leafIndex == len(leaves)-1 && leaf.Count < f.store.Shape.MinLeafPoints {
+				located = append(located, &leaf.Pointer)
+			}
+		}
+	}
+	return located
+}

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -24,6 +26,30 @@ func makeScatteredUpdate(f *fleet, frameStep int, mutate func(buffer *memtable.B
 }
 
 func writeCorrection(buffer *memtable.Buffer, time int64) { buffer.AppendPoint(time, -1) }
+
+func TestLateFrameOfADeviceSharesItsReads(t *testing.T) {
+	const streamCount, frameCount = 200, 700
+	objects := &meteredStore{Store: memory.New()}
+	f := newFleet(t, objects, streamCount)
+	f.updates = f.updates[:1]
+	f.writeFrames(frameCount)
+	f.flush()
+	for index := range f.buffers {
+		writeCorrection(&f.buffers[index], getFrameTime(frameCount-5))
+	}
+	f.writeFrames(frameCount)
+	f.takeBuffers(func(delta memtable.Delta) memtable.Delta { return delta })
+	objects.readCount = 0
+	ctx := admission.WithController(t.Context(), admission.NewController(task.System, 4))
+	roots, err := f.store.Flush(ctx, "journal/2", f.updates)
+	if err != nil || objects.readCount > streamCount/10 {
+		t.Fatalf("the flush returned %v after %d reads, expected nil after at most %d", err, objects.readCount, streamCount/10)
+	}
+	var actual treewalk.Verification
+	if err := f.store.VerifyRange(t.Context(), 0, roots[0], &actual); err != nil || actual.PointCount != 2*streamCount*frameCount {
+		t.Errorf("the tree has %d points and error %v, expected %d", actual.PointCount, err, 2*streamCount*frameCount)
+	}
+}
 
 func TestScatteredChangesReadConcurrently(t *testing.T) {
 	const changeCount, maxRoundTrips = 200, 16

@@ -96,7 +96,11 @@ type Overlay struct {
 	Deletions DeletionSet
 }
 
-func NewOverlay(deltas []memtable.Delta) *Overlay {
+// NewOverlay indexes deltas.
+func NewOverlay(deltas []memtable.Delta) *Overlay { return NewOverlayIn(new(multirun.Points), deltas) }
+
+// NewOverlayIn returns an overlay that is valid until the next use of tailBuffer.
+func NewOverlayIn(tailBuffer *multirun.Points, deltas []memtable.Delta) *Overlay {
 	result := new(Overlay)
 	result.identityChange, deltas = ResolveIdentity(deltas)
 	var deletions []Deletion
@@ -120,8 +124,8 @@ func NewOverlay(deltas []memtable.Delta) *Overlay {
 			last := &result.Layers[len(result.Layers)-1]
 			last.Parts = append(last.Parts, Part{&entries[index], chunks[index].Block})
 		}
-		if tail := delta.DecodeTail(); len(tail.Times) > 0 {
-			priority++
+		if tail := delta.DecodeTailInto(tailBuffer); len(tail.Times) > 0 {
+			priority, tailBuffer = priority+1, new(multirun.Points)
 			result.Layers = append(result.Layers, Layer{priority: priority, Points: tail})
 		}
 	}
@@ -155,4 +159,17 @@ func (o *Overlay) canExtendLayer(priority int, time int64) bool {
 	}
 	last := &o.Layers[len(o.Layers)-1]
 	return last.priority == priority && len(last.Parts) > 0 && last.Parts[len(last.Parts)-1].Last < time
+}
+
+// FindLastTailPoint returns the latest point of the overlay if that is an ordinary write in the tail of the last delta.
+func (o *Overlay) FindLastTailPoint() (_ series.Point, isFound bool) {
+	if len(o.Layers) == 0 {
+		return series.Point{}, false
+	}
+	tail := o.Layers[len(o.Layers)-1].Points
+	last := len(tail.Times) - 1
+	if last < 0 || tail.HasRuns() || len(o.SelectLayers(series.Interval{Start: tail.Times[last], End: series.EndOfTime})) > 1 {
+		return series.Point{}, false
+	}
+	return series.Point{Time: tail.Times[last], Value: tail.Values[last]}, true
 }

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/platform/admission"
 )
 
 // Executor starts goroutines, unless IsSerial makes it run each function at once in the calling task.
@@ -72,4 +74,12 @@ func (e Executor) ForEach(count, limit int, work func(index int) error) error {
 		})
 	}
 	return group.Wait()
+}
+
+// RunShortTasks is admission.RunShortTasks in a task. Elsewhere nothing observes their waits, so all start at once.
+func (e Executor) RunShortTasks(ctx context.Context, taskCount int, body admission.Task) error {
+	if !e.IsSerial && admission.IsInTask(ctx) {
+		return admission.RunShortTasks(ctx, taskCount, body)
+	}
+	return e.ForEach(taskCount, taskCount, func(index int) error { return body(ctx, index) })
 }
