@@ -35,7 +35,7 @@ type Set struct {
 	activeBytes atomic.Int64
 	frozenBytes atomic.Int64
 	isApplyDue  task.Signal
-	// urgentCallCount counts the running calls of ApplyQueued.
+	// urgentCallCount counts the callers of lockUrgently that have not unlocked.
 	urgentCallCount atomic.Int64
 
 	// queueMutex guards the next fields. It is the only lock that the write path takes.
@@ -62,6 +62,7 @@ type Set struct {
 	applier        applier
 	spareMutations []Mutation
 	evictionCount  uint64
+	queueReadCount int // Since the last application.
 }
 
 // Range holds the buffers of one epoch of a range.

@@ -48,6 +48,38 @@ func (f *fixture) countVisibleDeltas() int {
 	return len(snapshots[0].Deltas[streamID])
 }
 
+func TestQueryOfOneStreamSeesTheQueue(t *testing.T) {
+	f := newFixture()
+	query := f.makeQuery()
+	query.Streams = map[uint32][]series.StreamID{0: {streamID}}
+	readTimes := func() (times []int64, deltaCount int) {
+		snapshots, err := f.set.Read(query)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, delta := range snapshots[0].Deltas[streamID] {
+			times = append(times, delta.DecodeTail().Times...)
+		}
+		return times, len(snapshots[0].Deltas[streamID])
+	}
+	f.writePoint(1)
+	f.set.ApplyQueued()
+	f.writePoint(2)
+	for readCount, deltaCount := 0, 2; deltaCount == 2; readCount++ {
+		var times []int64
+		times, deltaCount = readTimes()
+		if !slices.Equal(times, []int64{1, 2}) || readCount == 0 && deltaCount != 2 || readCount > 100 {
+			t.Fatalf("read %d has times=%v in %d deltas, expected [1 2], at first beside the buffer and later in it", readCount, times, deltaCount)
+		}
+	}
+	f.writePoint(3)
+	f.apply(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE_STREAM})
+	f.writePoint(4)
+	if times, _ := readTimes(); !slices.Equal(times, []int64{4}) {
+		t.Errorf("times=%v after the deletion, expected [4]", times)
+	}
+}
+
 func TestDeletionOfEmptyIntervalIsFlushedSoThatItsSegmentIsReleased(t *testing.T) {
 	f := newFixture()
 	f.apply(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE_INTERVAL, Interval: pb.NewInterval(series.Interval{Start: 5, End: 5})})

@@ -47,10 +47,18 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 	if err := query.ConfirmOpen(); err != nil {
 		return nil, err
 	}
-	b.ApplyQueued()
+	withQueue := b.snapshotWithQueue(query)
+	if withQueue == nil {
+		b.ApplyQueued()
+	}
 	snapshots := make(map[uint32]tree.RangeState, len(query.Ranges))
-	for _, r := range query.Ranges {
-		taken := r.takeSnapshot(query)
+	for position, r := range query.Ranges {
+		var taken rangeSnapshot
+		if withQueue != nil {
+			taken = withQueue[position]
+		} else {
+			taken = r.takeSnapshot(query)
+		}
 		for taken.undoDone != nil && query.WaitForUndo != nil {
 			if err := query.WaitForUndo(taken.undoDone); err != nil {
 				return nil, err

@@ -118,17 +118,25 @@ func (b *Set) startPacing(ctx context.Context) (_ application, stopPacing contex
 // ApplyQueued returns when the buffers show every change that was queued before the
 // call. That can take seconds, so it must not be called from the event loop.
 func (b *Set) ApplyQueued() {
+	wasApplied, unlock := b.lockUrgently()
+	defer unlock()
+	// Otherwise, each waiting reader would apply newer writes in turn.
+	if !wasApplied {
+		b.applyQueue(application{context.Background(), urgentBytesPerWorker})
+	}
+}
+
+// lockUrgently locks applyMutex without waiting for the pacing of Run. It reports whether an application has begun since the call.
+func (b *Set) lockUrgently() (wasApplied bool, unlock func()) {
 	b.urgentCallCount.Add(1)
-	defer b.urgentCallCount.Add(-1)
 	b.queueMutex.Lock()
 	stopPacing, takeCount := b.stopPacing, b.takeCount
 	b.queueMutex.Unlock()
 	stopPacing()
 	b.applyMutex.Lock()
-	defer b.applyMutex.Unlock()
-	// An application that began after the call has covered it. Otherwise, each waiting reader would apply newer writes in turn.
-	if b.takeCount == takeCount {
-		b.applyQueue(application{context.Background(), urgentBytesPerWorker})
+	return b.takeCount != takeCount, func() {
+		b.applyMutex.Unlock()
+		b.urgentCallCount.Add(-1)
 	}
 }
 
@@ -165,7 +173,7 @@ func (b *Set) takeQueue() queue {
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	taken := b.queue
-	b.takeCount++
+	b.takeCount, b.queueReadCount = b.takeCount+1, 0
 	b.queue = queue{mutations: b.spareMutations}
 	return taken
 }
