@@ -55,13 +55,12 @@ type Options struct {
 
 // Collector runs all devices of one process. It is also their prometheus.Collector.
 type Collector struct {
-	options  Options
-	devices  *c37118source.Group
-	spool    *spool.Spool
-	resolver *naming.Resolver
-	sender   *sender.Sender
-	log      *source.ThrottledLog
-	// Batches are made at multiples of BatchInterval after createdAt.
+	options   Options
+	devices   *c37118source.Group
+	spool     *spool.Spool
+	resolver  *naming.Resolver
+	sender    *sender.Sender
+	log       *source.ThrottledLog
 	createdAt time.Time
 	// health has the last sample of each device.
 	health atomic.Pointer[[]series.DeviceHealth]
@@ -96,7 +95,6 @@ func New(options Options) (_ *Collector, err error) {
 	c.sender = sender.New(c.spool, &destination{Store: options.Store, resolver: c.resolver}, options.Logger, min(options.BatchInterval, options.SyncDelay/4))
 	c.devices = c37118source.NewGroup(c37118source.Options{
 		Logger: options.Logger, SilenceTimeout: options.SilenceTimeout, ConfirmationTimeout: options.ConfirmationTimeout, Dial: options.Dial,
-		GetReadDelay:    func() time.Duration { return c.computeDelayUntilBatch(options.BatchInterval / 5) },
 		PrepareReceiver: c.restoreHeldFrames, FinishReceivers: c.finishReceivers,
 	})
 	if _, err := c.devices.Update(options.Devices); err != nil {
@@ -121,10 +119,10 @@ func (c *Collector) Run(ctx context.Context) error {
 	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.logCounters(source.ReportInterval) }) })
 	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, c.limitHeldFrames) })
 	delivery.Go(func() { task.System.Repeat(ctx, series.DeviceReportInterval, func() { c.reportHealth(ctx) }) })
-	for task.System.Sleep(ctx, c.computeDelayUntilBatch(0)) {
-		c.spoolOutput(c.devices.ListReceivers(), false)
-		hasOutput.Notify()
+	if pollInterval := min(maxPollInterval, c.options.SilenceTimeout/4); c.options.BatchInterval > pollInterval {
+		delivery.Go(func() { c.pollSockets(ctx, pollInterval) })
 	}
+	c.makeBatches(ctx, hasOutput)
 
 	c.stopReception()
 	c.spoolOutput(c.devices.ListReceivers(), true)
@@ -144,11 +142,6 @@ func (c *Collector) Run(ctx context.Context) error {
 		return fmt.Errorf("spool the last %d bytes of unacknowledged frames, which may be lost: %w", usage.MemoryBytes, err)
 	}
 	return nil
-}
-
-// computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.
-func (c *Collector) computeDelayUntilBatch(lead time.Duration) time.Duration {
-	return c.options.BatchInterval - (time.Since(c.createdAt)+lead)%c.options.BatchInterval
 }
 
 func (c *Collector) isDrained() bool {
@@ -226,8 +219,12 @@ func (c *Collector) limitHeldFrames() {
 
 func (c *Collector) writeFiles(ctx context.Context, hasOutput task.Signal) {
 	recentTimes := slices.Repeat([]time.Time{time.Now()}, socketLagBatchCount)
-	for index := 0; task.System.Wait(ctx, hasOutput); index = (index + 1) % socketLagBatchCount {
-		_, recentTimes[index] = c.measureHeldFrames()
+	for measuredAt := time.Now(); task.System.Wait(ctx, hasOutput); {
+		if time.Since(measuredAt) >= c.options.BatchInterval*9/10 { // Each shard has an output in each interval.
+			copy(recentTimes[1:], recentTimes)
+			_, recentTimes[0] = c.measureHeldFrames()
+			measuredAt = time.Now()
+		}
 		c.log.LogError("cannot write to the spool: a kill would lose the frames in memory", c.spool.WriteFiles(slices.MinFunc(recentTimes, time.Time.Compare)))
 	}
 }

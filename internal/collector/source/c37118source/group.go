@@ -20,8 +20,6 @@ type Options struct {
 	ConfirmationTimeout time.Duration
 	// Dial has the contract of (*net.Dialer).DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// GetReadDelay returns the time for which frames may stay in the kernel's buffer without missing the next TakeOutput.
-	GetReadDelay func() time.Duration
 	// PrepareReceiver is called before a receiver gets any input. FinishReceivers follows the last input of those that Update removes.
 	PrepareReceiver func(*Receiver)
 	FinishReceivers func([]*Receiver)

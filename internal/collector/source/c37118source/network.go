@@ -22,9 +22,6 @@ var reconnectBackoff = retry.Backoff{Initial: 50 * time.Millisecond, Max: 2 * ti
 const (
 	// udpBufferBytes is requested from the kernel, to absorb pauses of this process.
 	udpBufferBytes = 8 << 20
-	tcpReadBytes   = 16 << 10
-	// maxReadDelay bounds the time for which frames stay in the kernel's buffer, whatever the batch interval.
-	maxReadDelay = 100 * time.Millisecond
 	// A socket counts as drained after drainFailureCount reads that failed, as by waiting for drainReadTimeout.
 	// One is too few, because a deadline can pass before its read starts. maxDrainDuration ends a continuous flow.
 	drainFailureCount = 3
@@ -170,7 +167,7 @@ func (g *Group) runSession(ctx context.Context, r *Receiver, l *listener) error 
 		isFinished := make(chan struct{})
 		go func() {
 			defer close(isFinished)
-			cancel(g.readConnection(conn, r))
+			cancel(readConnection(conn, r))
 		}()
 		defer func() {
 			interruptReader(conn)
@@ -212,9 +209,9 @@ func (g *Group) sendCommands(ctx context.Context, r *Receiver, sendFrame func([]
 }
 
 // readConnection passes the data of conn to r, and returns the error that ends it.
-func (g *Group) readConnection(conn net.Conn, r *Receiver) error {
+func readConnection(conn net.Conn, r *Receiver) error {
 	var splitter c37118.Splitter
-	buffer := make([]byte, tcpReadBytes)
+	buffer, previousArrival := make([]byte, ReadBufferBytes), r.getLastArrival()
 	udpConn, isUDP := conn.(*net.UDPConn)
 	if isUDP {
 		buffer = make([]byte, c37118.MaxFrameBytes)
@@ -227,19 +224,20 @@ func (g *Group) readConnection(conn net.Conn, r *Receiver) error {
 		}
 		return size, err
 	}
-	for {
-		size, err := read()
-		if err != nil {
-			drainSocket(conn, read)
-			if r.counters.Add(source.CorruptBytes, splitter.Reset()); errors.Is(err, io.EOF) {
-				return errors.New("the device closed the connection")
-			}
-			return err
-		}
-		if !isUDP && size < len(buffer) {
-			// Waking for each frame costs far more than decoding it, so the kernel
-			// buffers the frames until shortly before the next batch.
-			time.Sleep(min(g.options.GetReadDelay(), maxReadDelay, g.options.SilenceTimeout/4))
-		}
+	var err error
+	// Until the first data frame, each answer to a command is read at once.
+	for err == nil && r.getLastArrival().Equal(previousArrival) {
+		_, err = read()
 	}
+	if raw := suppressWakeUps(conn); raw != nil && err == nil {
+		err = (&polledSocket{conn: raw, receiver: r, splitter: &splitter}).run(buffer)
+	}
+	for err == nil {
+		_, err = read()
+	}
+	drainSocket(conn, read)
+	if r.counters.Add(source.CorruptBytes, splitter.Reset()); errors.Is(err, io.EOF) {
+		return errors.New("the device closed the connection")
+	}
+	return err
 }

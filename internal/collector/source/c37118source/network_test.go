@@ -16,7 +16,7 @@ import (
 
 func openTestGroup(t *testing.T, devices ...Device) *Group {
 	g := NewGroup(Options{
-		Logger: slog.New(slog.DiscardHandler), SilenceTimeout: time.Minute, GetReadDelay: func() time.Duration { return 0 },
+		Logger: slog.New(slog.DiscardHandler), SilenceTimeout: time.Minute,
 		PrepareReceiver: func(*Receiver) {}, FinishReceivers: func([]*Receiver) {},
 	})
 	_, err := g.Update(devices)
@@ -26,7 +26,7 @@ func openTestGroup(t *testing.T, devices ...Device) *Group {
 
 func TestInterruptedReaderReadsTheFramesInItsSocket(t *testing.T) {
 	const frameCount = 1000
-	g, r, config := NewGroup(Options{GetReadDelay: func() time.Duration { return 0 }}), newTestReceiver("tcp"), testframes.BuildConfig(1, "VA")
+	r, config := newTestReceiver("tcp"), testframes.BuildConfig(1, "VA")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -40,7 +40,7 @@ func TestInterruptedReaderReadsTheFramesInItsSocket(t *testing.T) {
 		testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 1, frameCount)))
 	require.NoError(t, err)
 	interruptReader(conn)
-	require.Error(t, g.readConnection(conn, r))
+	require.Error(t, readConnection(conn, r))
 	require.EqualValues(t, frameCount, r.counters.Get(source.ReceivedFrames))
 }
 

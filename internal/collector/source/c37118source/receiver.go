@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/collector/source"
@@ -46,6 +47,9 @@ type Receiver struct {
 	counters *source.Counters
 	// hasCommand is notified when selectCommands may have a new result.
 	hasCommand task.Signal
+
+	// socket is nil unless PollSocket must read the connection.
+	socket atomic.Pointer[polledSocket]
 
 	// recordedAt is the creation time of the runs of a recording, whose frames have no times of arrival.
 	recordedAt time.Time
