@@ -58,7 +58,10 @@ type Writer struct {
 	aggregators    map[*producer.Aggregator]*writeConnection
 	gathered       gatheredFrames
 	hasBufferSpace task.Broadcast
-	failedAck      *Ack // Of the last write that failed.
+	// While combineCount calls of CombineWrites run, deferredSends has the connections with a small request.
+	combineCount  int
+	deferredSends []*writeConnection
+	failedAck     *Ack // Of the last write that failed.
 }
 
 // NewWriter returns a new producer. Close it to release its connections.
@@ -237,6 +240,22 @@ func (w *Writer) submitDelete(
 	ack := w.newRequestAck(ctx)
 	ack.write.AddDeletion(w.layouts.getLayout(resolved[0]), kind, interval, rand.Uint64())
 	return w.submitWrite(ctx, ack)
+}
+
+// CombineWrites calls submit, and sends the small writes that w receives meanwhile with one message for each node. Otherwise the
+// first ones each take a message, and the others wait for its response. submit must not wait for an Ack.
+func (w *Writer) CombineWrites(submit func()) {
+	w.mutex.Lock()
+	w.combineCount++
+	w.mutex.Unlock()
+	defer func() {
+		w.mutex.Lock()
+		connections := w.deferredSends
+		w.combineCount, w.deferredSends = w.combineCount-1, nil
+		w.mutex.Unlock()
+		sendInline(connections)
+	}()
+	submit()
 }
 
 // Cancel stops all further attempts of a result of Write, DeleteInterval or DeleteStream

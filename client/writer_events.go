@@ -34,6 +34,9 @@ func (w *Writer) applyCall(ctx context.Context, submit func(now time.Time) *Ack)
 	}
 	ack := submit(time.Now())
 	idleConnections := w.executeActions(true)
+	if w.combineCount > 0 {
+		w.deferredSends, idleConnections = append(w.deferredSends, idleConnections...), nil
+	}
 	w.mutex.Unlock()
 	sendInline(idleConnections)
 	return ack, nil
@@ -42,6 +45,10 @@ func (w *Writer) applyCall(ctx context.Context, submit func(now time.Time) *Ack)
 // waitForBufferSpace requires the mutex, and releases it while it waits.
 func (w *Writer) waitForBufferSpace(ctx context.Context) error {
 	for w.isBufferFull() && ctx.Err() == nil {
+		for _, connection := range w.deferredSends { // Only their responses may free the space.
+			connection.hasRequest.Notify()
+		}
+		w.deferredSends = nil
 		hasSpace := w.hasBufferSpace.Next()
 		w.mutex.Unlock()
 		select {

@@ -28,12 +28,14 @@ const (
 
 // Store is the database of a Collector. It needs only the scope write.
 type Store interface {
-	// Connect is called until it succeeds, and before ClaimStreams and OpenStreams.
+	// Connect is called until it succeeds, and before any other method but ReportDevices.
 	Connect(ctx context.Context) error
 	// ClaimStreams is a naming.ClaimFunc.
 	ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error)
 	// OpenStreams returns the function that writes to streams.
 	OpenStreams(streams []series.Stream) (WriteRunFunc, error)
+	// CombineWrites has the contract of (*client.Writer).CombineWrites.
+	CombineWrites(submit func())
 	// ReportDevices has the contract of (*client.Client).ReportDevices.
 	ReportDevices(ctx context.Context, report series.CollectorReport) error
 }
@@ -120,6 +122,9 @@ func (c *Cluster) OpenStreams(streams []series.Stream) (WriteRunFunc, error) {
 		return set.WriteRun(ctx, run, times, values)
 	}, nil
 }
+
+// CombineWrites implements Store.
+func (c *Cluster) CombineWrites(submit func()) { c.writer.CombineWrites(submit) }
 
 // ReportDevices implements Store.
 func (c *Cluster) ReportDevices(ctx context.Context, report series.CollectorReport) error {

@@ -68,6 +68,8 @@ func newFakeDestination() *fakeDestination {
 
 func (d *fakeDestination) Connect(context.Context) error { return nil }
 
+func (d *fakeDestination) CombineWrites(submit func()) { submit() }
+
 func (d *fakeDestination) ReportDevices(context.Context, series.CollectorReport) error { return nil }
 
 func (d *fakeDestination) ClaimStreams(_ context.Context, streams []series.Stream) (stored []*series.Stream, _ error) {

@@ -31,6 +31,8 @@ const (
 	// find a short queue. Writes older than maxBacklogWait do not count, because their range may be stalled.
 	maxBacklogPoints = 256 << 10
 	maxBacklogWait   = time.Second
+	// maxCombinedBatches bounds the time for which the first batch waits for the encoding of the others.
+	maxCombinedBatches = 512
 	// maxIdleDuration bounds the open schemas of a device that changes its configuration without end, as with a location from a GPS receiver.
 	maxIdleDuration = time.Minute
 )
@@ -41,6 +43,8 @@ type Destination interface {
 	Connect(ctx context.Context) error
 	// Open returns the function that writes the batches of schema. Calls for different devices are concurrent.
 	Open(ctx context.Context, schema source.Schema) (WriteFunc, error)
+	// CombineWrites calls submit, whose writes may share messages.
+	CombineWrites(submit func())
 }
 
 // WriteFunc starts the write of a batch. It has one caller at a time, together with all other WriteFuncs.
@@ -214,12 +218,16 @@ func (s *Sender) sendSegment(ctx context.Context, next *delivery, overtakesBackl
 		next.isStarted, s.started = true, append(s.started, next)
 	}
 	var opening []*target
-	for _, batch := range content.Batches {
-		destination, isNew := s.selectTarget(ctx, batch.Schema, now)
-		if isNew {
-			opening = append(opening, destination)
-		}
-		s.writeBatch(ctx, next, destination, batch)
+	for batches := range slices.Chunk(content.Batches, maxCombinedBatches) {
+		s.destination.CombineWrites(func() {
+			for _, batch := range batches {
+				destination, isNew := s.selectTarget(ctx, batch.Schema, now)
+				if isNew {
+					opening = append(opening, destination)
+				}
+				s.writeBatch(ctx, next, destination, batch)
+			}
+		})
 	}
 	if len(opening) > 0 {
 		waitCtx, cancel := context.WithTimeout(ctx, maxOpenWait)
