@@ -100,6 +100,9 @@ func (d *fakeDestination) OpenStreams(streams []series.Stream) (WriteRunFunc, er
 		}
 		times, values = slices.Clone(times), slices.Clone(values)
 		ack := &fakeAck{done: make(chan struct{}), store: func() {
+			for _, stream := range streams {
+				d.streams[stream.ID] = cmp.Or(d.streams[stream.ID], &stream)
+			}
 			for index, value := range values {
 				d.storePoint(streams[index%len(streams)].Name, times[index/len(streams)], run, value)
 			}

@@ -36,6 +36,8 @@ type pipeDevices struct {
 	conns map[string][]net.Conn
 	// answersOnce makes a connection get only one configuration.
 	answersOnce bool
+	// status is the STAT word of sendFrames.
+	status uint16
 }
 
 func simulateDevices(t *testing.T, run func(*testing.T, *pipeDevices)) {
@@ -84,7 +86,7 @@ func newPipeDevice(name string) c37118source.Device {
 func (p *pipeDevices) sendFrames(start, end, offset int) {
 	for first := start; first < end; first += 10 {
 		var stream []byte
-		new(c37118.Splitter).Push(testframes.EncodeData(testframes.IDCode, p.config, 0, first, min(first+10, end)), func(frame c37118.Frame) {
+		new(c37118.Splitter).Push(testframes.EncodeData(testframes.IDCode, p.config, p.status, first, min(first+10, end)), func(frame c37118.Frame) {
 			binary.BigEndian.PutUint16(frame.Body[2:], binary.BigEndian.Uint16(frame.Body[2:])+uint16(offset))
 			stream = frame.AppendTo(stream)
 		})

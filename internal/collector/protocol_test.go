@@ -20,6 +20,19 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
+// gatherCounters returns the first value of each metric.
+func (h *harness) gatherCounters(t *testing.T) map[string]float64 {
+	registry := prometheus.NewPedanticRegistry()
+	require.NoError(t, registry.Register(h.Collector))
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	values := map[string]float64{}
+	for _, family := range families {
+		values[family.GetName()] = family.Metric[0].GetCounter().GetValue()
+	}
+	return values
+}
+
 func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 	server, device := listenTCP(t)
 	h, config := startCollector(t, memfs.New(), nil, device), testframes.BuildConfig(1, "VA")
@@ -36,14 +49,7 @@ func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 	h.destination.requireFrames(t, testStream, 0, 10, 1)
 	waitUntil(t, "the gap is counted", func() bool { return h.getCount(source.MissingFrames) > 0 })
 
-	registry := prometheus.NewPedanticRegistry()
-	require.NoError(t, registry.Register(h.Collector))
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	actual := map[string]float64{}
-	for _, family := range families {
-		actual[family.GetName()] = family.Metric[0].GetCounter().GetValue()
-	}
+	actual := h.gatherCounters(t)
 	for name, expected := range map[string]int{"received_frames": 31, "repeated_frames": 2, "missing_frames": 1, "foreign_frames": 2, "corrupt_bytes": len(damaged)} {
 		if name = "phasordb_collect_" + name + "_total"; actual[name] != float64(expected) {
 			t.Errorf("%s is %v, expected %d", name, actual[name], expected)

@@ -105,14 +105,14 @@ func (s *Spool) writeHeldFiles(updates map[string]heldUpdate) (result error) {
 }
 
 func applyHeldUpdate(directory vfs.FS, name string, update heldUpdate, oldSize int64) error {
-	switch {
-	case !update.isReplacement:
+	if !update.isReplacement {
 		return writeAt(directory, name, update.content, oldSize)
-	case len(update.content) == 0:
-		return ignoreAbsence(directory.Remove(name))
 	}
 	temporaryName := name + vfs.TemporarySuffix
 	err := ignoreAbsence(directory.Remove(temporaryName))
+	if len(update.content) == 0 {
+		return errors.Join(err, ignoreAbsence(directory.Remove(name)))
+	}
 	if err == nil {
 		err = writeAt(directory, temporaryName, update.content, 0)
 	}
