@@ -58,10 +58,7 @@ func (c *Config) AppendValues(values []float64, body []byte) []float64 {
 	for index := range c.Stations {
 		station := &c.Stations[index]
 		values = append(values, float64(input.readUint16()))
-		for index := range station.Phasors {
-			first, second := input.readPhasor(&station.Phasors[index], station.Format)
-			values = append(values, first, second)
-		}
+		values = input.appendPhasors(values, station)
 		// An integer frequency is the deviation from nominal, in mHz.
 		frequencyScale := Scale{Multiplier: 1, Offset: 1000 * station.NominalFrequency, Divisor: 1000}
 		isFloat := station.Format&FormatFloatFrequency != 0
@@ -87,11 +84,22 @@ func (r *fieldReader) readValue(isFloat bool, integerScale Scale) float64 {
 	return math.NaN()
 }
 
-func (r *fieldReader) readPhasor(phasor *Phasor, format Format) (first, second float64) {
-	switch {
-	case format&FormatFloatPhasors != 0:
-		return float64(r.readFloat32()), float64(r.readFloat32())
-	case format&FormatPolar != 0:
+func (r *fieldReader) appendPhasors(values []float64, station *Station) []float64 {
+	if station.Format&FormatFloatPhasors != 0 {
+		for data := r.readBytes(8 * len(station.Phasors)); len(data) >= 4; data = data[4:] {
+			values = append(values, float64(math.Float32frombits(binary.BigEndian.Uint32(data))))
+		}
+		return values
+	}
+	for index := range station.Phasors {
+		first, second := r.readIntegerPhasor(&station.Phasors[index], station.Format)
+		values = append(values, first, second)
+	}
+	return values
+}
+
+func (r *fieldReader) readIntegerPhasor(phasor *Phasor, format Format) (first, second float64) {
+	if format&FormatPolar != 0 {
 		magnitude, angle := phasor.Scale.apply(float64(r.readUint16())), r.readValue(false, integerAngleScale)
 		if math.IsNaN(angle) { // The unsigned magnitude has no marker of its own.
 			return angle, angle

@@ -184,7 +184,7 @@ func (s *Splitter) findFrame(data []byte) (start, size int) {
 }
 
 // crcTables[n][b] is the CRC-CCITT register after the byte b and n zero bytes.
-var crcTables = func() (tables [4][256]uint16) {
+var crcTables = func() (tables [8][256]uint16) {
 	for value := range 256 {
 		crc := uint16(value) << 8
 		for index := range tables {
@@ -199,8 +199,10 @@ var crcTables = func() (tables [4][256]uint16) {
 
 func computeCRC(data []byte) uint16 {
 	crc := uint16(0xFFFF)
-	for ; len(data) >= 4; data = data[4:] {
-		crc = crcTables[3][data[0]^byte(crc>>8)] ^ crcTables[2][data[1]^byte(crc)] ^ crcTables[1][data[2]] ^ crcTables[0][data[3]]
+	for ; len(data) >= 8; data = data[8:] {
+		// Only two of the lookups wait for the previous step.
+		independent := crcTables[5][data[2]] ^ crcTables[4][data[3]] ^ crcTables[3][data[4]] ^ crcTables[2][data[5]] ^ crcTables[1][data[6]] ^ crcTables[0][data[7]]
+		crc = crcTables[7][data[0]^byte(crc>>8)] ^ crcTables[6][data[1]^byte(crc)] ^ independent
 	}
 	for _, value := range data {
 		crc = crc<<8 ^ crcTables[0][value^byte(crc>>8)]
