@@ -107,3 +107,42 @@ func TestAlternatingStreamSetsKeepTheOrderOfASharedStream(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestCombinedWrites(t *testing.T) {
+	const pointsPerWrite = 1024
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: 16 << 10})
+	first := c.writePoint(writer, 0, 1)
+	session := c.acceptSession(0)
+	session.requireMutations("0@1=1")
+	session.acknowledge(1)
+	c.requireDurable(first)
+	var mutationCount uint64 = 1
+	// receivePoints acknowledges one message, and returns the number of its points.
+	receivePoints := func() (pointCount int) {
+		for _, mutation := range session.receiveMutations() {
+			var block batch.Block
+			require.NoError(t, block.Parse(mutation.Points, 1))
+			pointCount, mutationCount = pointCount+len(block.Frames().Values), mutationCount+1
+		}
+		session.acknowledge(mutationCount)
+		return pointCount
+	}
+	writePoints := func(count int) {
+		writer.CombineWrites(func() {
+			for range count {
+				c.writePoint(writer, 0, 2)
+			}
+		})
+	}
+	writePoints(5)
+	require.Equal(t, 5*pointsPerWrite, receivePoints(), "the writes share a message")
+
+	const exceedingCount = 500 // These exceed the buffer, so some must be sent before the end of the call.
+	isWritten := make(chan struct{})
+	go func() { defer close(isWritten); writePoints(exceedingCount) }()
+	for count := 0; count < exceedingCount*pointsPerWrite; {
+		count += receivePoints()
+	}
+	<-isWritten
+}
