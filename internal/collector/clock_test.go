@@ -53,10 +53,11 @@ func TestIrregularTimes(t *testing.T) {
 				disk, destination, expected := memfs.New(), newPausedDestination(), map[int64][]float64{}
 				h := p.start(disk, destination, nil)
 				for _, next := range bursts {
-					if next == (burst{}) {
+					switch next {
+					case burst{}:
 						disk = h.kill(disk)
 						h = p.start(disk, destination, nil)
-					} else if next == restart {
+					case restart:
 						require.NoError(t, h.stop())
 						h = p.start(disk, destination, nil)
 					}

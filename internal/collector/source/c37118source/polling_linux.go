@@ -31,12 +31,12 @@ func suppressWakeUps(conn net.Conn) syscall.RawConn {
 // readWithoutWaiting returns 0 and nil if the socket is empty. Linux ignores SO_RCVLOWAT in such a read.
 func readWithoutWaiting(descriptor uintptr, buffer []byte) (int, error) {
 	// The call cannot block, so the scheduler need not prepare to give the processor to another thread.
-	size, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	size, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 	switch {
 	case errno == syscall.EAGAIN:
 		return 0, nil
 	case errno != 0:
-		return 0, os.NewSyscallError("recvfrom", errno)
+		return 0, os.NewSyscallError("read", errno)
 	case size == 0:
 		return 0, io.EOF
 	}
