@@ -9,9 +9,11 @@ const (
 	minRequestPoints = 1024
 	// A part counts as this many further points, so that the size of a request bounds its mutations.
 	partOverheadPoints = 4
-	// A link with maxSmallRequests unacknowledged requests delays its small parts.
-	// Load then makes requests larger, instead of queues longer.
-	maxSmallRequests = 2
+	// A link with minSmallRequests unacknowledged requests delays its small parts. Load then makes requests larger,
+	// instead of queues longer. Distance is no load, so each latencyPerRequest of its shortest latency permits another.
+	minSmallRequests  = 2
+	maxSmallRequests  = 10
+	latencyPerRequest = 8 * time.Millisecond
 	// That delay ends at the first tick after maxDelayIntervals, so a long round trip does not add to it.
 	maxDelayIntervals = 10
 	// An advertised request interval applies for one to two times intervalLifetime.
@@ -97,7 +99,18 @@ func (q *Queue) isPaced(s *Session) bool {
 	if l.delayedPoints >= minRequestPoints {
 		return false
 	}
-	return l.firstUnsent.sequence > q.pacer.releasedSequence || s.requestEnds[0] > l.durableCount
+	requestLimit := min(minSmallRequests+int(s.minLatency/latencyPerRequest), maxSmallRequests)
+	return l.firstUnsent.sequence > q.pacer.releasedSequence || s.requestEnds[maxSmallRequests-requestLimit] > l.durableCount
+}
+
+// recordLatency follows the acknowledgement of p.
+func (s *Session) recordLatency(now time.Time, p *part) {
+	if p.write == nil {
+		return
+	}
+	if latency := max(now.Sub(p.write.submittedAt), 1); s.minLatency == 0 || latency < s.minLatency {
+		s.minLatency = latency
+	}
 }
 
 func (s *Session) hasSentRequest() bool { return s.requestEnds[maxSmallRequests-1] > 0 }

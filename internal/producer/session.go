@@ -43,6 +43,8 @@ type Session struct {
 	committedSequence uint64
 	// requestEnds has the durable counts that acknowledge the last requests, oldest first.
 	requestEnds [maxSmallRequests]uint64
+	// minLatency is the shortest time from a submission to its acknowledgement, or zero.
+	minLatency time.Duration
 	// fullAt is the time of the last refusal for lack of space, or zero if an acknowledgement has followed.
 	fullAt time.Time
 	// receivingAt is the time at which the node last reported a part of a request, or zero.
@@ -265,6 +267,7 @@ func (q *Queue) acknowledgeMutations(now time.Time, l *link, durableCount uint64
 			l.durableCount++
 		}
 		l.recordAckDelay(now, p)
+		l.session.recordLatency(now, p)
 		l.session.windowBytes += 2 * (p.estimateBlockBytes() + partOverheadBytes)
 		acknowledgedBytes += p.estimateBlockBytes()
 		p.markMayBeStored() // Another part of its write can still fail.

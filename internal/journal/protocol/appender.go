@@ -15,6 +15,8 @@ const (
 	// A record of mediumRecordBytes is worth its messages, so it waits only behind maxMediumRecords.
 	maxMediumRecords  = 8
 	mediumRecordBytes = 16 << 10
+	// The distance between sites is no load, so each distancePerRecord of it permits another small record.
+	distancePerRecord = 5 * time.Millisecond
 	// MaxSegmentBytes is the size at which a segment is closed.
 	MaxSegmentBytes = 32 << 20
 )
@@ -41,6 +43,8 @@ type Appender struct {
 	uncommittedSize  record.DecodedSize
 	round            uint64
 	requestedRound   uint64
+	// smallRecordLimit is the number of uncommitted records behind which a small one waits.
+	smallRecordLimit int
 
 	isInInterval, mayRepeatInterval bool
 }
@@ -68,7 +72,12 @@ type Entry struct {
 
 // NewAppender returns the writer of an empty journal.
 func NewAppender(groupSize, maxSegmentBytes int, output Output) *Appender {
-	return &Appender{Tracker: NewTracker(groupSize), maxSegmentBytes: maxSegmentBytes, output: output}
+	return &Appender{Tracker: NewTracker(groupSize), maxSegmentBytes: maxSegmentBytes, output: output, smallRecordLimit: maxSmallRecords}
+}
+
+// SetDistance takes the shortest recent time of a commit, in a group that spans sites.
+func (a *Appender) SetDistance(commitTime time.Duration) {
+	a.smallRecordLimit = min(maxSmallRecords+int(commitTime/distancePerRecord), maxMediumRecords)
 }
 
 // Admit decides whether size more bytes may be appended.
@@ -124,7 +133,7 @@ func (a *Appender) isSegmentFull() bool {
 }
 
 func (a *Appender) cutIfDue() {
-	maxRecords := maxSmallRecords
+	maxRecords := a.smallRecordLimit
 	if a.builder.PendingBytes() >= mediumRecordBytes {
 		maxRecords = maxMediumRecords
 	}

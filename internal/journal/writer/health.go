@@ -21,6 +21,8 @@ type commitMeter struct {
 	uncommitted []timedRecord
 	// responseTimes has the time of the last response of each member. Unlike an acknowledgement, it outlives a connection.
 	responseTimes []time.Time
+	// minCommitTime is of the records that were committed since the last tick, or zero.
+	minCommitTime time.Duration
 }
 
 type timedRecord struct {
@@ -28,8 +30,17 @@ type timedRecord struct {
 	sentAt   time.Time
 }
 
-func (m *commitMeter) getLag(now time.Time, commit uint64) time.Duration {
-	m.uncommitted = slices.DeleteFunc(m.uncommitted, func(sent timedRecord) bool { return sent.sequence <= commit })
+// recordCommit follows each response.
+func (m *commitMeter) recordCommit(now time.Time, commit uint64) {
+	for len(m.uncommitted) > 0 && m.uncommitted[0].sequence <= commit {
+		if commitTime := now.Sub(m.uncommitted[0].sentAt); m.minCommitTime == 0 || commitTime < m.minCommitTime {
+			m.minCommitTime = max(commitTime, 1)
+		}
+		m.uncommitted = slices.Delete(m.uncommitted, 0, 1)
+	}
+}
+
+func (m *commitMeter) getLag(now time.Time) time.Duration {
 	silences := make([]time.Duration, 0, 8)
 	for _, respondedAt := range m.responseTimes {
 		silences = append(silences, now.Sub(respondedAt))
@@ -46,7 +57,7 @@ func (m *commitMeter) getLag(now time.Time, commit uint64) time.Duration {
 func (w *Writer) takeMeasurements(now time.Time) measurements {
 	w.idleTimer.Reset(protocol.EchoInterval)
 	taken := measurements{echoes: w.echoer.TakeEchoes(now)}
-	commitLag := w.commits.getLag(now, w.appender.Commit())
+	commitLag := w.commits.getLag(now)
 	if w.config.MakeHealthReport != nil {
 		taken.health = w.config.MakeHealthReport(now, commitLag)
 	}

@@ -168,6 +168,7 @@ func (w *Writer) receive(index, groupIndex int, response *pb.AppendResponse) {
 	w.echoer.RecordTime(now, groupIndex, response.Time)
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
 	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
+	w.commits.recordCommit(now, w.appender.Commit())
 	w.completions.add(w.dueCompletions...)
 	clear(w.dueCompletions)
 	w.progressed.Notify()

@@ -54,6 +54,7 @@ type Writer struct {
 	outbox         workQueue[outgoingRecord]
 	completions    workQueue[func()]
 	closedSequence atomic.Uint64
+	spansSites     bool
 
 	mutex    sync.Mutex
 	appender *protocol.Appender
@@ -78,6 +79,7 @@ func Start(ctx context.Context, config Config) *Writer {
 	w := &Writer{config: config, ctx: ctx, members: make([]member, len(voters)), echoer: protocol.NewEchoer(voters[0].GroupSize)}
 	w.appender = protocol.NewAppender(len(voters), cmp.Or(config.MaxSegmentBytes, protocol.MaxSegmentBytes),
 		protocol.Output{SendRecord: w.queueRecord, SendHeartbeat: w.sendHeartbeat, StartInterval: w.startInterval})
+	w.spansSites = slices.ContainsFunc(voters, func(voter *cluster.Replica) bool { return voter.Location.GetSite() != voters[0].Location.GetSite() })
 	w.commits.responseTimes = slices.Repeat([]time.Time{config.Scheduler.Now()}, len(voters))
 	w.outbox = workQueue[outgoingRecord]{scheduler: config.Scheduler, process: sendRecords}
 	w.completions = workQueue[func()]{scheduler: config.Scheduler, process: w.runCompletions}
@@ -237,6 +239,10 @@ func (w *Writer) tick() {
 	}
 	w.hasSentHeartbeat = false
 	w.stall.sample(w.appender)
+	if w.spansSites && w.commits.minCommitTime > 0 {
+		w.appender.SetDistance(w.commits.minCommitTime)
+	}
+	w.commits.minCommitTime = 0
 	if !w.appender.HasOpenSegment() {
 		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks)
 	} else if w.segmentTicks++; w.segmentTicks >= maxSegmentTicks {
