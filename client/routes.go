@@ -55,6 +55,10 @@ func (t *routeTable) addressOf(rangeIndex uint32) string {
 	return t.routes.GetRoute(rangeIndex).Owner.Address
 }
 
+func (t *routeTable) computeDigest() uint64 {
+	return pb.ComputeRoutesDigest(t.routes.CountRanges(), func(index int) uint64 { return t.routes.GetRoute(uint32(index)).Epoch })
+}
+
 func makeOwner(owner *producer.Owner) Owner { return Owner{owner.Node, owner.Address} }
 
 func (t *routeTable) listOwners() []Owner {
@@ -95,6 +99,10 @@ type routeWatcher struct {
 	dialer  *transport.Dialer
 	seeds   []string
 	current atomic.Pointer[routeTable]
+	// writtenBytes counts the write requests since the last pb.ProducerReport.
+	writtenBytes atomic.Int64
+	// hasSites is notified when siteNodes changes.
+	hasSites task.Signal
 
 	// mutex orders the updates of current, and guards the fields below.
 	mutex   sync.Mutex
@@ -111,7 +119,7 @@ type routeWatcher struct {
 }
 
 func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
-	return &routeWatcher{dialer: dialer, seeds: seeds}
+	return &routeWatcher{dialer: dialer, seeds: seeds, hasSites: task.NewSignal()}
 }
 
 // getClusterID returns zero before the first table.
@@ -151,6 +159,7 @@ func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 			for follower := range w.sources {
 				go w.follow(lifetime, follower)
 			}
+			go w.reportWrites(lifetime)
 			return nil
 		}
 		err = series.AsError(err).WithPrefix("connect to %s", w.dialer.URL(seed))
@@ -253,6 +262,7 @@ func (w *routeWatcher) apply(update *pb.RouteUpdate) error {
 	w.receivedAt = time.Now()
 	if len(update.SiteNodes) > 0 {
 		w.siteNodes = update.SiteNodes
+		w.hasSites.Notify()
 	}
 	if w.current.Store(merged); table != nil && merged != table {
 		close(table.superseded)
@@ -265,7 +275,7 @@ func (w *routeWatcher) watch(ctx context.Context, address string, shouldContinue
 	service := transport.NewClient(w.dialer, address, pbconnect.NewRoutingServiceClient)
 	request := &pb.WatchRoutesRequest{HeartbeatIntervalMs: uint32(routeHeartbeatInterval.Milliseconds())}
 	if table := w.getTable(); table != nil {
-		request.KnownDigest = pb.ComputeRoutesDigest(table.routes.CountRanges(), func(index int) uint64 { return table.routes.GetRoute(uint32(index)).Epoch })
+		request.KnownDigest = table.computeDigest()
 	}
 	err := transport.ReceiveStream(ctx, routeSilenceTimeout, service.WatchRoutes, request, func(update *pb.RouteUpdate) error {
 		if err := w.apply(update); err != nil {

@@ -32,6 +32,7 @@ func (p *aggregatorProtocol) sendMessage(conn *transport.Conn) {
 	var hasBatch bool
 	p.writer.applyEvent(func() { hasBatch = p.writer.queue.TakeBatch(time.Now(), p.aggregator, &p.batch) })
 	if hasBatch {
+		p.writer.client.routes.writtenBytes.Add(p.batch.GetSizeBytes())
 		conn.Send(p.batch.BuildMessage())
 		p.batch.Reset()
 	}

@@ -34,6 +34,7 @@ func (p *sessionProtocol) sendMessage(conn *transport.Conn) {
 	var hasRequest bool
 	p.writer.applyEvent(func() { hasRequest = p.writer.queue.TakeRequest(p.session, &p.request) })
 	if hasRequest {
+		p.writer.client.routes.writtenBytes.Add(p.request.GetSizeBytes())
 		conn.Send(p.request.BuildMessage())
 		p.request.Reset()
 	}

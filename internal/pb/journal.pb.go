@@ -570,6 +570,7 @@ type AppendResponse struct {
 	Usage                 *JournalUsage `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
 	Time                  int64         `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"`                                                                    // The nanoseconds for which the replica has run.
 	TypicalBytesPerSecond int64         `protobuf:"varint,10,opt,name=typical_bytes_per_second,json=typicalBytesPerSecond,proto3" json:"typical_bytes_per_second,omitempty"` // The rate of a journal once the ranges are balanced.
+	ActiveWriterCount     int64         `protobuf:"varint,11,opt,name=active_writer_count,json=activeWriterCount,proto3" json:"active_writer_count,omitempty"`               // The writers that have recently sent records.
 	StartToken            uint64        `protobuf:"fixed64,15,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`                                     // The ReplicaRecord.start_token of the answering process.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -643,6 +644,13 @@ func (x *AppendResponse) GetTime() int64 {
 func (x *AppendResponse) GetTypicalBytesPerSecond() int64 {
 	if x != nil {
 		return x.TypicalBytesPerSecond
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetActiveWriterCount() int64 {
+	if x != nil {
+		return x.ActiveWriterCount
 	}
 	return 0
 }
@@ -2352,7 +2360,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x01 \x01(\x06R\n" +
 	"connection\x12\x18\n" +
-	"\apadding\x18\x02 \x01(\fR\apadding\"\xf7\x01\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"\xa7\x02\n" +
 	"\x0eAppendResponse\x12\x18\n" +
 	"\adurable\x18\x01 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
@@ -2360,7 +2368,8 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x10R\x04time\x127\n" +
 	"\x18typical_bytes_per_second\x18\n" +
-	" \x01(\x03R\x15typicalBytesPerSecond\x12\x1f\n" +
+	" \x01(\x03R\x15typicalBytesPerSecond\x12.\n" +
+	"\x13active_writer_count\x18\v \x01(\x03R\x11activeWriterCount\x12\x1f\n" +
 	"\vstart_token\x18\x0f \x01(\x06R\n" +
 	"startToken\"\xca\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +

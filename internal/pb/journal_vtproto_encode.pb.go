@@ -555,6 +555,11 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.ActiveWriterCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveWriterCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.TypicalBytesPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TypicalBytesPerSecond))
 		i--
@@ -1374,6 +1379,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 	}
 	if m.TypicalBytesPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TypicalBytesPerSecond))
+	}
+	if m.ActiveWriterCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveWriterCount))
 	}
 	if m.StartToken != 0 {
 		n += 9

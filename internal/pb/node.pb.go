@@ -80,8 +80,10 @@ type WatchRoutesRequest struct {
 	// range, with 0 for no route. If the node has the same routes, its first update omits them.
 	KnownDigest         uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
 	HeartbeatIntervalMs uint32 `protobuf:"varint,2,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"` // A lower value than 100 means 100.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Optional: the client writes, and the node is to measure the round trip of this connection for the placement of ranges.
+	Producer      *ProducerReport `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRoutesRequest) Reset() {
@@ -128,6 +130,119 @@ func (x *WatchRoutesRequest) GetHeartbeatIntervalMs() uint32 {
 	return 0
 }
 
+func (x *WatchRoutesRequest) GetProducer() *ProducerReport {
+	if x != nil {
+		return x.Producer
+	}
+	return nil
+}
+
+// A client that writes sends the same report to one node of each site.
+type ProducerReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // It is random, and the same for the life of the client.
+	BytesPerSecond uint32                 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ProducerReport) Reset() {
+	*x = ProducerReport{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerReport) ProtoMessage() {}
+
+func (x *ProducerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerReport.ProtoReflect.Descriptor instead.
+func (*ProducerReport) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProducerReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ProducerReport) GetBytesPerSecond() uint32 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+// The sums of the ProducerReports that a node has recently received.
+type ProducerDistance struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	BytesPerSecond    float64                `protobuf:"fixed64,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	WeightedRoundTrip float64                `protobuf:"fixed64,2,opt,name=weighted_round_trip,json=weightedRoundTrip,proto3" json:"weighted_round_trip,omitempty"` // The sum of bytes_per_second times the round trip in nanoseconds.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ProducerDistance) Reset() {
+	*x = ProducerDistance{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerDistance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerDistance) ProtoMessage() {}
+
+func (x *ProducerDistance) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerDistance.ProtoReflect.Descriptor instead.
+func (*ProducerDistance) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProducerDistance) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *ProducerDistance) GetWeightedRoundTrip() float64 {
+	if x != nil {
+		return x.WeightedRoundTrip
+	}
+	return 0
+}
+
 type RouteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the header Phasordb-Cluster of later requests, as 16 lowercase hexadecimal digits.
@@ -146,7 +261,7 @@ type RouteUpdate struct {
 
 func (x *RouteUpdate) Reset() {
 	*x = RouteUpdate{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[1]
+	mi := &file_phasordb_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +273,7 @@ func (x *RouteUpdate) String() string {
 func (*RouteUpdate) ProtoMessage() {}
 
 func (x *RouteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[1]
+	mi := &file_phasordb_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +286,7 @@ func (x *RouteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteUpdate.ProtoReflect.Descriptor instead.
 func (*RouteUpdate) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{1}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RouteUpdate) GetClusterId() uint64 {
@@ -224,7 +339,7 @@ type OwnerRoutes struct {
 
 func (x *OwnerRoutes) Reset() {
 	*x = OwnerRoutes{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[2]
+	mi := &file_phasordb_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +351,7 @@ func (x *OwnerRoutes) String() string {
 func (*OwnerRoutes) ProtoMessage() {}
 
 func (x *OwnerRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[2]
+	mi := &file_phasordb_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +364,7 @@ func (x *OwnerRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRoutes.ProtoReflect.Descriptor instead.
 func (*OwnerRoutes) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OwnerRoutes) GetAddress() string {
@@ -298,7 +413,7 @@ type ListFormerNamesRequest struct {
 
 func (x *ListFormerNamesRequest) Reset() {
 	*x = ListFormerNamesRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[3]
+	mi := &file_phasordb_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +425,7 @@ func (x *ListFormerNamesRequest) String() string {
 func (*ListFormerNamesRequest) ProtoMessage() {}
 
 func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[3]
+	mi := &file_phasordb_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +438,7 @@ func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListFormerNamesRequest) GetRanges() []uint32 {
@@ -351,7 +466,7 @@ type ListFormerNamesResponse struct {
 
 func (x *ListFormerNamesResponse) Reset() {
 	*x = ListFormerNamesResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[4]
+	mi := &file_phasordb_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +478,7 @@ func (x *ListFormerNamesResponse) String() string {
 func (*ListFormerNamesResponse) ProtoMessage() {}
 
 func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[4]
+	mi := &file_phasordb_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +491,7 @@ func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListFormerNamesResponse) GetFingerprints() []uint64 {
@@ -412,7 +527,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	mi := &file_phasordb_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +539,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	mi := &file_phasordb_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +552,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetNodeStatusRequest) GetRole() PlacementRole {
@@ -486,11 +601,12 @@ type NodeStatus struct {
 	// The ranges of the flushes and replay steps that are making progress. A handoff would discard that work.
 	AdvancingRanges []uint32 `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
 	// The ranges with pending slices in ascending order, and the epoch of the first slice of each.
-	ReplayingRanges     []uint32        `protobuf:"varint,15,rep,packed,name=replaying_ranges,json=replayingRanges,proto3" json:"replaying_ranges,omitempty"`
-	ReplayingEpochs     []uint64        `protobuf:"varint,16,rep,packed,name=replaying_epochs,json=replayingEpochs,proto3" json:"replaying_epochs,omitempty"`
-	Program             *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
-	TokensFileError     string          `protobuf:"bytes,70,opt,name=tokens_file_error,json=tokensFileError,proto3" json:"tokens_file_error,omitempty"`                // It is empty unless the last read of the tokens file has failed.
-	IsJournalNearlyFull bool            `protobuf:"varint,28,opt,name=is_journal_nearly_full,json=isJournalNearlyFull,proto3" json:"is_journal_nearly_full,omitempty"` // Its journal group is close to the quota.
+	ReplayingRanges     []uint32          `protobuf:"varint,15,rep,packed,name=replaying_ranges,json=replayingRanges,proto3" json:"replaying_ranges,omitempty"`
+	ReplayingEpochs     []uint64          `protobuf:"varint,16,rep,packed,name=replaying_epochs,json=replayingEpochs,proto3" json:"replaying_epochs,omitempty"`
+	Program             *ProgramVersion   `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
+	TokensFileError     string            `protobuf:"bytes,70,opt,name=tokens_file_error,json=tokensFileError,proto3" json:"tokens_file_error,omitempty"` // It is empty unless the last read of the tokens file has failed.
+	ProducerDistance    *ProducerDistance `protobuf:"bytes,29,opt,name=producer_distance,json=producerDistance,proto3" json:"producer_distance,omitempty"`
+	IsJournalNearlyFull bool              `protobuf:"varint,28,opt,name=is_journal_nearly_full,json=isJournalNearlyFull,proto3" json:"is_journal_nearly_full,omitempty"` // Its journal group is close to the quota.
 	// The longest time from the reading of a write request to its acknowledgement, in this journal.
 	MaxWriteQueueMs *float64 `protobuf:"fixed64,40,opt,name=max_write_queue_ms,json=maxWriteQueueMs,proto3,oneof" json:"max_write_queue_ms,omitempty"`
 	// The nodes of a host flush in the order of their tickets. A ticket is 0 while no flush
@@ -518,7 +634,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[6]
+	mi := &file_phasordb_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +646,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[6]
+	mi := &file_phasordb_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +659,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetJournal() uint64 {
@@ -721,6 +837,13 @@ func (x *NodeStatus) GetTokensFileError() string {
 	return ""
 }
 
+func (x *NodeStatus) GetProducerDistance() *ProducerDistance {
+	if x != nil {
+		return x.ProducerDistance
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetIsJournalNearlyFull() bool {
 	if x != nil {
 		return x.IsJournalNearlyFull
@@ -851,7 +974,7 @@ type PendingConfirmation struct {
 
 func (x *PendingConfirmation) Reset() {
 	*x = PendingConfirmation{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[7]
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +986,7 @@ func (x *PendingConfirmation) String() string {
 func (*PendingConfirmation) ProtoMessage() {}
 
 func (x *PendingConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[7]
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +999,7 @@ func (x *PendingConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingConfirmation.ProtoReflect.Descriptor instead.
 func (*PendingConfirmation) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingConfirmation) GetAwaitsPeers() bool {
@@ -908,7 +1031,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[8]
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1043,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[8]
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1056,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 type FlushResponse struct {
@@ -944,7 +1067,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1079,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1092,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 type HandOffRequest struct {
@@ -982,7 +1105,7 @@ type HandOffRequest struct {
 
 func (x *HandOffRequest) Reset() {
 	*x = HandOffRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	mi := &file_phasordb_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1117,7 @@ func (x *HandOffRequest) String() string {
 func (*HandOffRequest) ProtoMessage() {}
 
 func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	mi := &file_phasordb_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1130,7 @@ func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest.ProtoReflect.Descriptor instead.
 func (*HandOffRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HandOffRequest) GetSource() uint64 {
@@ -1032,7 +1155,7 @@ type HandOffResponse struct {
 
 func (x *HandOffResponse) Reset() {
 	*x = HandOffResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[11]
+	mi := &file_phasordb_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1167,7 @@ func (x *HandOffResponse) String() string {
 func (*HandOffResponse) ProtoMessage() {}
 
 func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[11]
+	mi := &file_phasordb_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1180,7 @@ func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffResponse.ProtoReflect.Descriptor instead.
 func (*HandOffResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 type ChangeGroupRequest struct {
@@ -1070,7 +1193,7 @@ type ChangeGroupRequest struct {
 
 func (x *ChangeGroupRequest) Reset() {
 	*x = ChangeGroupRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[12]
+	mi := &file_phasordb_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1205,7 @@ func (x *ChangeGroupRequest) String() string {
 func (*ChangeGroupRequest) ProtoMessage() {}
 
 func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[12]
+	mi := &file_phasordb_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1218,7 @@ func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroupRequest.ProtoReflect.Descriptor instead.
 func (*ChangeGroupRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeGroupRequest) GetSource() uint64 {
@@ -1120,7 +1243,7 @@ type ChangeGroupResponse struct {
 
 func (x *ChangeGroupResponse) Reset() {
 	*x = ChangeGroupResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[13]
+	mi := &file_phasordb_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1255,7 @@ func (x *ChangeGroupResponse) String() string {
 func (*ChangeGroupResponse) ProtoMessage() {}
 
 func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[13]
+	mi := &file_phasordb_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1268,7 @@ func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroupResponse.ProtoReflect.Descriptor instead.
 func (*ChangeGroupResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 type HandOffRequest_Move struct {
@@ -1159,7 +1282,7 @@ type HandOffRequest_Move struct {
 
 func (x *HandOffRequest_Move) Reset() {
 	*x = HandOffRequest_Move{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[14]
+	mi := &file_phasordb_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1294,7 @@ func (x *HandOffRequest_Move) String() string {
 func (*HandOffRequest_Move) ProtoMessage() {}
 
 func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[14]
+	mi := &file_phasordb_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1307,7 @@ func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest_Move.ProtoReflect.Descriptor instead.
 func (*HandOffRequest_Move) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10, 0}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *HandOffRequest_Move) GetRange() uint32 {
@@ -1212,10 +1335,17 @@ var File_phasordb_v1_node_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/device.proto\"k\n" +
+	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/device.proto\"\xa4\x01\n" +
 	"\x12WatchRoutesRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\"\xdb\x01\n" +
+	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x127\n" +
+	"\bproducer\x18\x03 \x01(\v2\x1b.phasordb.v1.ProducerReportR\bproducer\"J\n" +
+	"\x0eProducerReport\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\rR\x0ebytesPerSecond\"l\n" +
+	"\x10ProducerDistance\x12(\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x01R\x0ebytesPerSecond\x12.\n" +
+	"\x13weighted_round_trip\x18\x02 \x01(\x01R\x11weightedRoundTrip\"\xdb\x01\n" +
 	"\vRouteUpdate\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1241,7 +1371,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +
-	"\x05_role\"\xc4\x0f\n" +
+	"\x05_role\"\x90\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1271,7 +1401,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10replaying_ranges\x18\x0f \x03(\rR\x0freplayingRanges\x12)\n" +
 	"\x10replaying_epochs\x18\x10 \x03(\x04R\x0freplayingEpochs\x125\n" +
 	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12*\n" +
-	"\x11tokens_file_error\x18F \x01(\tR\x0ftokensFileError\x123\n" +
+	"\x11tokens_file_error\x18F \x01(\tR\x0ftokensFileError\x12J\n" +
+	"\x11producer_distance\x18\x1d \x01(\v2\x1d.phasordb.v1.ProducerDistanceR\x10producerDistance\x123\n" +
 	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFull\x120\n" +
 	"\x12max_write_queue_ms\x18( \x01(\x01H\x01R\x0fmaxWriteQueueMs\x88\x01\x01\x12!\n" +
 	"\fflush_ticket\x18- \x01(\x03R\vflushTicket\x12(\n" +
@@ -1336,53 +1467,57 @@ func file_phasordb_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_phasordb_v1_node_proto_goTypes = []any{
 	(PlacementRole)(0),              // 0: phasordb.v1.PlacementRole
 	(*WatchRoutesRequest)(nil),      // 1: phasordb.v1.WatchRoutesRequest
-	(*RouteUpdate)(nil),             // 2: phasordb.v1.RouteUpdate
-	(*OwnerRoutes)(nil),             // 3: phasordb.v1.OwnerRoutes
-	(*ListFormerNamesRequest)(nil),  // 4: phasordb.v1.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 5: phasordb.v1.ListFormerNamesResponse
-	(*GetNodeStatusRequest)(nil),    // 6: phasordb.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 7: phasordb.v1.NodeStatus
-	(*PendingConfirmation)(nil),     // 8: phasordb.v1.PendingConfirmation
-	(*FlushRequest)(nil),            // 9: phasordb.v1.FlushRequest
-	(*FlushResponse)(nil),           // 10: phasordb.v1.FlushResponse
-	(*HandOffRequest)(nil),          // 11: phasordb.v1.HandOffRequest
-	(*HandOffResponse)(nil),         // 12: phasordb.v1.HandOffResponse
-	(*ChangeGroupRequest)(nil),      // 13: phasordb.v1.ChangeGroupRequest
-	(*ChangeGroupResponse)(nil),     // 14: phasordb.v1.ChangeGroupResponse
-	(*HandOffRequest_Move)(nil),     // 15: phasordb.v1.HandOffRequest.Move
-	(*ProgramVersion)(nil),          // 16: phasordb.v1.ProgramVersion
-	(*DeviceSummary)(nil),           // 17: phasordb.v1.DeviceSummary
+	(*ProducerReport)(nil),          // 2: phasordb.v1.ProducerReport
+	(*ProducerDistance)(nil),        // 3: phasordb.v1.ProducerDistance
+	(*RouteUpdate)(nil),             // 4: phasordb.v1.RouteUpdate
+	(*OwnerRoutes)(nil),             // 5: phasordb.v1.OwnerRoutes
+	(*ListFormerNamesRequest)(nil),  // 6: phasordb.v1.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 7: phasordb.v1.ListFormerNamesResponse
+	(*GetNodeStatusRequest)(nil),    // 8: phasordb.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 9: phasordb.v1.NodeStatus
+	(*PendingConfirmation)(nil),     // 10: phasordb.v1.PendingConfirmation
+	(*FlushRequest)(nil),            // 11: phasordb.v1.FlushRequest
+	(*FlushResponse)(nil),           // 12: phasordb.v1.FlushResponse
+	(*HandOffRequest)(nil),          // 13: phasordb.v1.HandOffRequest
+	(*HandOffResponse)(nil),         // 14: phasordb.v1.HandOffResponse
+	(*ChangeGroupRequest)(nil),      // 15: phasordb.v1.ChangeGroupRequest
+	(*ChangeGroupResponse)(nil),     // 16: phasordb.v1.ChangeGroupResponse
+	(*HandOffRequest_Move)(nil),     // 17: phasordb.v1.HandOffRequest.Move
+	(*ProgramVersion)(nil),          // 18: phasordb.v1.ProgramVersion
+	(*DeviceSummary)(nil),           // 19: phasordb.v1.DeviceSummary
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
-	3,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	3,  // 1: phasordb.v1.RouteUpdate.site_nodes:type_name -> phasordb.v1.OwnerRoutes
-	0,  // 2: phasordb.v1.GetNodeStatusRequest.role:type_name -> phasordb.v1.PlacementRole
-	16, // 3: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
-	8,  // 4: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
-	17, // 5: phasordb.v1.NodeStatus.devices:type_name -> phasordb.v1.DeviceSummary
-	0,  // 6: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
-	15, // 7: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	1,  // 8: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	6,  // 9: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	9,  // 10: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	11, // 11: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	13, // 12: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	4,  // 13: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
-	2,  // 14: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	7,  // 15: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	10, // 16: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	12, // 17: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	14, // 18: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	5,  // 19: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: phasordb.v1.WatchRoutesRequest.producer:type_name -> phasordb.v1.ProducerReport
+	5,  // 1: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
+	5,  // 2: phasordb.v1.RouteUpdate.site_nodes:type_name -> phasordb.v1.OwnerRoutes
+	0,  // 3: phasordb.v1.GetNodeStatusRequest.role:type_name -> phasordb.v1.PlacementRole
+	18, // 4: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
+	3,  // 5: phasordb.v1.NodeStatus.producer_distance:type_name -> phasordb.v1.ProducerDistance
+	10, // 6: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
+	19, // 7: phasordb.v1.NodeStatus.devices:type_name -> phasordb.v1.DeviceSummary
+	0,  // 8: phasordb.v1.NodeStatus.role:type_name -> phasordb.v1.PlacementRole
+	17, // 9: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	1,  // 10: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	8,  // 11: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	11, // 12: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	13, // 13: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	15, // 14: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	6,  // 15: phasordb.v1.NodeService.ListFormerNames:input_type -> phasordb.v1.ListFormerNamesRequest
+	4,  // 16: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	9,  // 17: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	12, // 18: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	14, // 19: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	16, // 20: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	7,  // 21: phasordb.v1.NodeService.ListFormerNames:output_type -> phasordb.v1.ListFormerNamesResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -1392,15 +1527,15 @@ func file_phasordb_v1_node_proto_init() {
 	}
 	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_device_proto_init()
-	file_phasordb_v1_node_proto_msgTypes[5].OneofWrappers = []any{}
-	file_phasordb_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
+	file_phasordb_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
+	file_phasordb_v1_node_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_node_proto_rawDesc), len(file_phasordb_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

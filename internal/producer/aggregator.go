@@ -43,6 +43,14 @@ type Batch struct {
 	requestCount int
 }
 
+// GetSizeBytes returns an estimate of the size of the requests.
+func (b *Batch) GetSizeBytes() (sizeBytes int64) {
+	for _, request := range b.requests[:b.requestCount] {
+		sizeBytes += request.sizeBytes
+	}
+	return sizeBytes
+}
+
 func (q *Queue) scheduleBatch(a *Aggregator) {
 	if a.isConnected && !a.isClosed && !a.isSendScheduled {
 		a.isSendScheduled = true

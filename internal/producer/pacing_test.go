@@ -54,6 +54,22 @@ func TestSmallFramesWaitForAnAcknowledgementAndShareAMutation(t *testing.T) {
 	f.requirePoints(c, point{0, 1, 50})
 }
 
+func TestDistancePermitsMoreSmallRequests(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	layout := f.newLayout(0)
+	f.submitFrame(layout, 0)
+	c := f.completeHandshake("a")
+	require.Equal(t, 1, f.countSentMutations(c))
+	f.advanceClock(2 * latencyPerRequest)
+	f.deliverResponse(c, &pb.WriteResponse{DurableCount: 1})
+	var sentCount int
+	for value := range maxSmallRequests {
+		f.submitFrame(layout, value)
+		sentCount += f.countSentMutations(c)
+	}
+	require.Equal(t, minSmallRequests+2, sentCount)
+}
+
 func TestAdvertisedIntervalDelaysOnlyFrequentWrites(t *testing.T) {
 	const intervalMs = 40
 	f := newFixture(t, Config{}, 1)

@@ -123,6 +123,9 @@ func (q *Queue) takePart(l *link) *part {
 	return p
 }
 
+// GetSizeBytes returns an estimate of the size of the message.
+func (r *Request) GetSizeBytes() int64 { return r.sizeBytes }
+
 // BuildMessage returns the message of r, which is valid until Reset. Call it once after TakeRequest.
 func (r *Request) BuildMessage() *pb.WriteRequest {
 	for _, definition := range r.definitions {

@@ -72,6 +72,7 @@ func (p *producerClient) run(ctx context.Context) {
 			p.executeActions()
 		})
 	})
+	p.scheduler.Go(func() { p.cluster.reportProducer(ctx, p.endpoint, uint64(p.index)) })
 	settings, sets := p.cluster.Settings, p.workload.drawStreamSets()
 	for p.scheduler.Sleep(ctx, p.drawWriteDelay()) {
 		if p.pendingCount < settings.MaxPendingWrites && !p.workload.isIngestStopped {

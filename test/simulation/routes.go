@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -35,6 +36,28 @@ func (c *Cluster) watchRoutes(ctx context.Context, endpoint *network.Endpoint, a
 			for scheduler.Sleep(ctx, routeRetryDelay) {
 				_ = transport.ReceiveWhileActive(ctx, scheduler, routeSilenceTimeout, call, &pb.WatchRoutesRequest{HeartbeatIntervalMs: routeHeartbeatMs}, applyUpdate)
 			}
+		})
+	}
+}
+
+// reportProducer tells the first node of each site the round trip of a producer each second, if the clients are outside all sites.
+func (c *Cluster) reportProducer(ctx context.Context, endpoint *network.Endpoint, id uint64) {
+	scheduler, sites := endpoint.Process.GetScheduler(), c.Settings.Sites
+	for site, roundTrip := range sites.ClientRoundTrips {
+		index := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Host.GetSite() == site })
+		record := func(service *nodeService, ctx context.Context, report *pb.ProducerReport) (*pb.RouteUpdate, error) {
+			service.RecordProducer(report, roundTrip)
+			return &pb.RouteUpdate{}, ctx.Err()
+		}
+		if index < 0 {
+			continue
+		}
+		scheduler.Go(func() {
+			scheduler.Repeat(ctx, time.Second, func() {
+				ctx, cancel := scheduler.WithTimeout(ctx, time.Second)
+				defer cancel()
+				_, _ = network.Call(ctx, endpoint, c.Nodes[index].Name, record, &pb.ProducerReport{Id: id, BytesPerSecond: 1})
+			})
 		})
 	}
 }

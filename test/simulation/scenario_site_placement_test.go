@@ -49,6 +49,7 @@ func (c *Cluster) requireOwnersBySite(expected [3]int) {
 func TestScenarioSitePlacement(t *testing.T) {
 	witness := MakeThreeSites(6*ms, 80*ms, 80*ms)
 	witness.WitnessCount = 1
+	twoSites := Sites{RoundTrips: [][]time.Duration{{}, {30 * ms}}, ClientRoundTrips: []time.Duration{32 * ms, 2 * ms}}
 	for name, test := range map[string]struct {
 		sites     Sites
 		owners    [3]int
@@ -58,7 +59,8 @@ func TestScenarioSitePlacement(t *testing.T) {
 		"2 and 80 ms":     {MakeThreeSites(2*ms, 80*ms, 80*ms), [3]int{4, 4, 0}, 25 * ms},
 		"all sites near":  {MakeThreeSites(2*ms, 2*ms, 2*ms), [3]int{4, 4, 4}, 25 * ms},
 		"all sites far":   {MakeThreeSites(80*ms, 80*ms, 80*ms), [3]int{4, 4, 4}, 220 * ms},
-		"distant witness": {witness, [3]int{6, 6, 0}, 25 * ms},
+		"distant witness": {witness, [3]int{6, 0, 0}, 25 * ms},
+		"two far sites":   {twoSites, [3]int{0, 6, 0}, 50 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSiteScript(t, test.sites, func(c *Cluster) {
@@ -94,6 +96,43 @@ func TestScenarioStandbysTakeOver(t *testing.T) {
 		requireStall("host", 2, func() { c.listNodeHosts()[1].LosePower(5 * time.Second) })
 		c.Sleep(downtime + 15*time.Second)
 		c.requireOwnersBySite([3]int{4, 4, 0})
+	})
+}
+
+func TestScenarioPreferredSiteReturns(t *testing.T) {
+	const downtime = 5 * time.Second
+	sites := MakeThreeSites(6*ms, 36*ms, 40*ms)
+	sites.WitnessCount = 1
+	runSiteScript(t, sites, func(c *Cluster) {
+		c.LoseSite(0, downtime)
+		c.Sleep(downtime + 4*time.Second)
+		c.requireOwnersBySite([3]int{0, 6, 0})
+		start := c.Now()
+		c.Sleep(10 * time.Second)
+		c.requireOwnersBySite([3]int{6, 0, 0})
+		if stall, sealCount := c.GetMaxWriteLatency(start), c.counts["sealed journals"]; stall > 200*ms || sealCount != 6 {
+			c.Fail("the return of a site costs a few round trips", "stall=%v seals=%d, expected at most 200ms and 6", stall, sealCount)
+		}
+	})
+}
+
+func TestScenarioUnstableStandbySiteGetsNoRanges(t *testing.T) {
+	runSiteScript(t, MakeThreeSites(6*ms, 36*ms, 40*ms), func(c *Cluster) {
+		before := c.GetState()
+		for _, outage := range []time.Duration{700 * ms, 2 * time.Second, 700 * ms} {
+			for _, host := range c.ListServerHosts(2) {
+				for _, other := range c.Hosts {
+					if other.GetSite() != 2 {
+						host.BlockLink(other, outage)
+						other.BlockLink(host, outage)
+					}
+				}
+			}
+			c.Sleep(outage + 7*time.Second)
+		}
+		if moved := c.GetState().ListTransferredRanges(before); len(moved) > 0 {
+			c.Fail("the failures of a standby site move no range", "%d ranges have moved", len(moved))
+		}
 	})
 }
 

@@ -6,26 +6,75 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
 	// A site becomes the standby if its commits take standbyEntryDelay longer than those of every other site.
-	// It stays the standby down to standbyExitDelay, so jitter moves no range.
+	// It stays the standby down to half of that, so jitter moves no range.
 	standbyEntryDelay = 10 * time.Millisecond
-	standbyExitDelay  = standbyEntryDelay / 2
-	// The same two limits for the mean rate of the preferred nodes, in points a second.
+	// Once the round trips of the producers are known, they count too, and producerEntryDelay replaces standbyEntryDelay.
+	producerEntryDelay = 4 * time.Millisecond
+	// The sites must have received the same reports of producers, whose total rates then agree to within maxRateMismatch.
+	maxRateMismatch = 0.02
+	// A site without nodes counts as lost for removedSiteTime, and then as removed.
+	removedSiteTime = 10 * time.Minute
+	// The limits of entry and exit for the mean rate of the preferred nodes, in points a second.
 	standbyEntryRate = NodeCapacity / 2
 	standbyExitRate  = NodeCapacity * 3 / 4
 	// The standby site may have maxStandbySize times the nodes of the mean preferred site.
 	maxStandbySize = 1.5
 )
 
-// StandbySelector chooses the site whose nodes receive no ranges, because their commits would wait for a distant majority.
+// StandbySelector chooses the site whose nodes receive no ranges, because it is far from the producers or from a majority of the replicas.
 //
 // Invariant: at most one site is the standby, and none while another site is lost or recovering. A cluster is sized
 // for the loss of one site, so the preferred nodes never carry more than they would after that.
 type StandbySelector struct {
 	site cluster.Location
+	// producerRoundTrips has the mean round trip from the producers to each site. It outlasts their reports.
+	producerRoundTrips map[cluster.Location]time.Duration
+	// completeAt is the last observation in which all of those sites responded.
+	completeAt time.Time
+}
+
+// ObserveProducers updates the round trips of the producers, if all sites that respond have measured the same ones.
+func (s *StandbySelector) ObserveProducers(now time.Time, state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus) {
+	rates, weighted := map[cluster.Location]float64{}, map[cluster.Location]float64{}
+	for _, journal := range state.ListOpenJournals() {
+		if status := statuses[journal.ID]; status != nil {
+			rates[journal.Location.GetSite()] += status.ProducerDistance.GetBytesPerSecond()
+			weighted[journal.Location.GetSite()] += status.ProducerDistance.GetWeightedRoundTrip()
+		}
+	}
+	if len(rates) >= len(s.producerRoundTrips) {
+		s.completeAt = now
+	} else if now.Sub(s.completeAt).Abs() < removedSiteTime {
+		return
+	}
+	sorted := slices.Sorted(maps.Values(rates))
+	if len(sorted) < 2 || sorted[0] <= (1-maxRateMismatch)*sorted[len(sorted)-1] {
+		return
+	}
+	s.producerRoundTrips = map[cluster.Location]time.Duration{}
+	for site, rate := range rates {
+		s.producerRoundTrips[site] = time.Duration(weighted[site] / rate)
+	}
+}
+
+// estimateWriteTimes returns the network time of a write in each site, and the difference that makes one the standby.
+func (s *StandbySelector) estimateWriteTimes(
+	quorumRoundTrips map[cluster.Location]time.Duration,
+) (writeTimes map[cluster.Location]time.Duration, entryDelay time.Duration) {
+	writeTimes = map[cluster.Location]time.Duration{}
+	for site, quorumRoundTrip := range quorumRoundTrips {
+		producerRoundTrip, isKnown := s.producerRoundTrips[site]
+		if !isKnown || len(quorumRoundTrips) < len(s.producerRoundTrips) { // The loss of a site makes no other one the standby.
+			return quorumRoundTrips, standbyEntryDelay
+		}
+		writeTimes[site] = quorumRoundTrip + producerRoundTrip
+	}
+	return writeTimes, producerEntryDelay
 }
 
 // SelectStandbys returns the nodes of the standby site. quorumRoundTrips has the time of a commit in
@@ -51,13 +100,14 @@ func (s *StandbySelector) findStandbySite(
 	if len(quorumRoundTrips) < 2 {
 		return ""
 	}
-	sites := slices.Sorted(maps.Keys(quorumRoundTrips))
-	slices.SortStableFunc(sites, func(a, b cluster.Location) int { return int(quorumRoundTrips[b] - quorumRoundTrips[a]) })
-	farthest, minDelay, maxRate := sites[0], standbyEntryDelay, float64(standbyEntryRate)
+	writeTimes, minDelay := s.estimateWriteTimes(quorumRoundTrips)
+	sites := slices.Sorted(maps.Keys(writeTimes))
+	slices.SortStableFunc(sites, func(a, b cluster.Location) int { return int(writeTimes[b] - writeTimes[a]) })
+	farthest, maxRate := sites[0], float64(standbyEntryRate)
 	if farthest == s.site {
-		minDelay, maxRate = standbyExitDelay, standbyExitRate
+		minDelay, maxRate = minDelay/2, standbyExitRate
 	}
-	if quorumRoundTrips[farthest]-quorumRoundTrips[sites[1]] < minDelay {
+	if writeTimes[farthest]-writeTimes[sites[1]] < minDelay {
 		return ""
 	}
 	// A sealed journal keeps its site in usableCounts, so the takeover of a lost site already uses the standbys.

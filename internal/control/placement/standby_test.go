@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 // standbyFixture has the journals 1 and 2 in site a, 3 and 4 in b, and 5 and 6 in c.
@@ -66,4 +67,26 @@ func TestStandbys(t *testing.T) {
 		require.Equal(t, 8, rebalanceOnce(t, f.planner, f.state))
 		require.False(t, f.state.OwnsRanges(5) || f.state.OwnsRanges(6))
 	})
+}
+
+func TestStandbyFollowsTheProducers(t *testing.T) {
+	f := newStandbyFixture()
+	f.roundTrips["c"] = 6 * time.Millisecond
+	// The first node of each site has a report.
+	observe := func(rates, roundTripsMs [3]float64) []cluster.JournalID {
+		statuses := map[cluster.JournalID]*pb.NodeStatus{}
+		for site, rate := range rates {
+			distance := &pb.ProducerDistance{BytesPerSecond: rate, WeightedRoundTrip: rate * roundTripsMs[site] * 1e6}
+			statuses[cluster.JournalID(2*site+1)] = &pb.NodeStatus{ProducerDistance: distance}
+		}
+		f.selector.ObserveProducers(time.Unix(1000, 0), f.state, statuses)
+		return f.listStandbys()
+	}
+	equalRates, siteB := [3]float64{100, 100, 100}, []cluster.JournalID{3, 4}
+	require.Empty(t, observe([3]float64{100, 10, 100}, [3]float64{4, 90, 4}), "the sites have measured different producers")
+	require.Empty(t, observe(equalRates, [3]float64{4, 7, 4}), "a small difference")
+	require.Equal(t, siteB, observe(equalRates, [3]float64{4, 10, 4}))
+	require.Equal(t, siteB, observe(equalRates, [3]float64{4, 7, 4}), "jitter")
+	require.Equal(t, siteB, observe([3]float64{}, [3]float64{}), "the producers stop")
+	require.Empty(t, observe(equalRates, [3]float64{10, 4, 10}), "the producers move")
 }

@@ -97,3 +97,12 @@ func TestSliceReadDoesNotWaitForOneSlowReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestReadPrefersTheReplicasOfItsSite(t *testing.T) {
+	state := (&delayedGroup{delaysMs: make([][]time.Duration, 3)}).makeState()
+	members := state.ListMembers("a")
+	members[0].Location, members[1].Location, members[2].Location = "far/rack/a", "near/rack/b", "near/rack/c"
+	reader := NewSliceReader(Client{Scheduler: task.System, Site: "near"})
+	require.Equal(t, []*cluster.Replica{members[1], members[2], members[0]}, reader.orderMembers(members, 0))
+	require.Equal(t, []*cluster.Replica{members[2], members[1], members[0]}, reader.orderMembers(members, 2))
+}

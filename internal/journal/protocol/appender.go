@@ -45,6 +45,8 @@ type Appender struct {
 	requestedRound   uint64
 	// smallRecordLimit is the number of uncommitted records behind which a small one waits.
 	smallRecordLimit int
+	// activeWriterCount is that of the last response. Release 0.4.0 reports zero.
+	activeWriterCount int64
 
 	isInInterval, mayRepeatInterval bool
 }
@@ -168,6 +170,7 @@ func (a *Appender) Connect(member int, open *pb.AppendRequest_Open) (requests []
 // completions that are due to completions, in journal order.
 func (a *Appender) Receive(member int, response *pb.AppendResponse, completions []func()) []func() {
 	a.acknowledge(member, response)
+	a.activeWriterCount = response.ActiveWriterCount
 	for len(a.uncommitted) > 0 && a.uncommitted[0].record.Sequence <= a.commit {
 		completions = append(completions, a.uncommitted[0].completions...)
 		a.uncommittedBytes -= int64(a.uncommitted[0].record.BodyBytes)

@@ -1,9 +1,12 @@
 package protocol
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A record costs six messages whatever its size, so concurrent small writes share one record in
-// each interval. The writers of a group then cut 8,000 records a second. See journal/decisions/request-pacing.md.
+// each interval. The active writers of a group then cut 8,000 records a second. See journal/decisions/request-pacing.md.
 const (
 	recordIntervalPerWriter = 125 * time.Microsecond
 	maxRecordInterval       = 10 * time.Millisecond
@@ -25,7 +28,7 @@ func (a *Appender) startIntervalIfShared() {
 }
 
 func (a *Appender) startInterval() {
-	interval := min(time.Duration(a.Usage().GetWriterCount())*recordIntervalPerWriter, maxRecordInterval)
+	interval := min(time.Duration(cmp.Or(a.activeWriterCount, a.Usage().GetWriterCount()))*recordIntervalPerWriter, maxRecordInterval)
 	if interval >= minRecordInterval {
 		a.isInInterval = true
 		a.output.StartInterval(interval)

@@ -43,3 +43,20 @@ func TestMoreMediumRecordsThanSmallOnesAreInFlight(t *testing.T) {
 		require.Len(t, a.records, expected)
 	}
 }
+
+func TestDistancePermitsMoreSmallRecords(t *testing.T) {
+	a := newTestAppender(t, 1)
+	a.SetDistance(3 * distancePerRecord)
+	for range maxMediumRecords {
+		a.write("small")
+	}
+	require.Len(t, a.records, maxSmallRecords+3)
+}
+
+func TestIdleWritersDoNotLengthenTheRecordInterval(t *testing.T) {
+	a := newTestAppender(t, 1)
+	a.respond(&pb.AppendResponse{Usage: &pb.JournalUsage{WriterCount: 64}, ActiveWriterCount: 32}, 0)
+	a.write("first")
+	a.write("concurrent")
+	require.Equal(t, []time.Duration{4 * time.Millisecond}, a.intervals)
+}

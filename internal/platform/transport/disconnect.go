@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 )
 
 type connectionKey struct{}
@@ -15,7 +16,15 @@ func newConnectionContext(ctx context.Context, conn net.Conn) context.Context {
 
 // IsClientDisconnected reports whether the client of a request of Serve has closed its
 // connection. The context of such a request ends only some time after its body was read.
-func IsClientDisconnected(ctx context.Context) bool {
+func IsClientDisconnected(ctx context.Context) bool { return isClosedByPeer(getClientConnection(ctx)) }
+
+// GetClientRoundTrip returns the shortest round trip that TCP has measured to the client of a request of Serve, or zero.
+func GetClientRoundTrip(ctx context.Context) time.Duration {
+	return getMinRoundTrip(getClientConnection(ctx))
+}
+
+// getClientConnection returns the connection below TLS, or nil.
+func getClientConnection(ctx context.Context) net.Conn {
 	conn, _ := ctx.Value(connectionKey{}).(net.Conn)
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
@@ -23,5 +32,5 @@ func IsClientDisconnected(ctx context.Context) bool {
 	if records, ok := conn.(*recordConn); ok {
 		conn = records.Conn
 	}
-	return isClosedByPeer(conn)
+	return conn
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,4 +31,16 @@ func isClosedByPeer(conn net.Conn) (isClosed bool) {
 		})
 	}
 	return isClosed
+}
+
+// getMinRoundTrip returns zero unless conn is TCP. The kernel measures it, so the load of the processes hardly affects it.
+func getMinRoundTrip(conn net.Conn) (roundTrip time.Duration) {
+	if raw := findRawConn(conn); raw != nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				roundTrip = time.Duration(max(info.Min_rtt, 1)) * time.Microsecond
+			}
+		})
+	}
+	return roundTrip
 }

@@ -5,6 +5,7 @@ package transport
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 // shortenRetransmissions has an effect only on Linux.
@@ -12,3 +13,6 @@ func shortenRetransmissions(_, _ string, _ syscall.RawConn) error { return nil }
 
 // isClosedByPeer needs POLLRDHUP, which only Linux has.
 func isClosedByPeer(net.Conn) bool { return false }
+
+// getMinRoundTrip needs TCP_INFO, which only Linux has.
+func getMinRoundTrip(net.Conn) time.Duration { return 0 }

@@ -75,6 +75,26 @@ func TestNodesThatJoinTogetherGetTheirRangesInOneMove(t *testing.T) {
 	})
 }
 
+func TestEachBatchWaitsForThePreviousReplays(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		for id := range cluster.JournalID(3) {
+			c.getNode(id + 1).unflushedBytes = minAwaitedBytes
+		}
+		c.getNode(2).pointsPerSecond = minBusyRate
+		c.addNode(4)
+		for count := 1; count <= 3; count++ {
+			c.advanceTime(2 * time.Second)
+			require.Equal(t, count, c.countRanges()[4])
+			for _, r := range c.store.Snapshot().Ranges {
+				if len(r.Pending) > 0 {
+					c.commitStep(cluster.Step{Range: r.Advance(nil, 0)})
+				}
+			}
+		}
+		require.Equal(t, []int{0, 1, 0}, []int{c.getNode(1).flushCount, c.getNode(2).flushCount, c.getNode(3).flushCount}, "only a busy source flushes first")
+	})
+}
+
 func TestRebalancingWaitsForJournalSpaceForALimitedTime(t *testing.T) {
 	for _, isPermanent := range []bool{false, true} {
 		runTest(t, func(t taskT, c *testCluster) {

@@ -162,6 +162,9 @@ type fakeNode struct {
 	omitsHeartbeats, refusesRequests, isGroupFixed bool
 	isJournalNearlyFull                            bool
 	requestedGroup                                 string
+	unflushedBytes                                 int64
+	pointsPerSecond                                float64
+	flushCount                                     int
 }
 
 func (n *fakeNode) crash() {
@@ -175,7 +178,12 @@ func (n *fakeNode) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb
 	}
 	revision := n.store.Snapshot().Revision
 	return &pb.NodeStatus{Journal: uint64(n.journal), Revision: revision, IsGroupFixed: n.isGroupFixed,
-		IsJournalNearlyFull: n.isJournalNearlyFull}, nil
+		IsJournalNearlyFull: n.isJournalNearlyFull, UnflushedJournalBytes: n.unflushedBytes, RecentPointsPerSecond: &n.pointsPerSecond}, nil
+}
+
+func (n *fakeNode) Flush(context.Context, *pb.FlushRequest) (*pb.FlushResponse, error) {
+	n.flushCount++
+	return &pb.FlushResponse{}, nil
 }
 
 func (n *fakeNode) HandOff(ctx context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {

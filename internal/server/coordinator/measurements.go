@@ -35,6 +35,7 @@ func (m *measurements) recordStatuses(now time.Time, state *cluster.State, statu
 	}
 	planner.Excluded, planner.RecoveringSites = unhealthy, m.getLatest().RecoveringSites
 	m.detector.inspect(func(detector *failure.Detector) {
+		m.standbys.ObserveProducers(now, state, statuses)
 		planner.RecoveringSites = m.recoveries.FindRecovering(now, state, m.completePlanner(detector, planner), m.detector.reports)
 	})
 	m.latest.Store(&planner)

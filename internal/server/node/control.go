@@ -27,6 +27,7 @@ func (n *Node) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusReque
 	}
 	status := inc.getStatus()
 	status.Role = inc.health.UpdateRole(request.Role)
+	status.ProducerDistance = inc.health.SumProducers()
 	status.WidestRange, status.WidestRangeStreamCount = inc.sequencer.FindWidestRange()
 	status.ConfigStoreBlocked = n.configStore.IsBlocked()
 	status.IsGroupFixed = n.config.JournalGroup != ""

@@ -9,7 +9,9 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
 const (
@@ -25,6 +27,11 @@ const (
 
 // WatchRoutes passes the routes that the client lacks to send, and then their changes and heartbeats, until that fails or ctx ends.
 func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, send func(*pb.RouteUpdate) error) error {
+	if request.Producer != nil {
+		if _, err := security.GetCaller(ctx).FindPrefixes(security.ScopeWrite); err == nil {
+			n.RecordProducer(request.Producer, transport.GetClientRoundTrip(ctx))
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heartbeat := task.NewSignal()
@@ -61,6 +68,13 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 		isHeartbeatDue = n.scheduler.Select(task.Channels{heartbeat, superseded, ctx.Done()}) == 0
 	}
 	return ctx.Err()
+}
+
+// RecordProducer adds a client to pb.NodeStatus.ProducerDistance, unless roundTrip is zero.
+func (n *Node) RecordProducer(report *pb.ProducerReport, roundTrip time.Duration) {
+	if inc, err := n.getIncarnation(); err == nil && roundTrip > 0 {
+		inc.health.RecordProducer(report, roundTrip)
+	}
 }
 
 func (n *Node) delayNextRouteUpdate(ctx context.Context, limiter *rate.Limiter) {

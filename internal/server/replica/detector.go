@@ -24,6 +24,7 @@ type detector struct {
 	open        []cluster.JournalID // The open journals of the group in state.
 	report      *pb.WatchWritersResponse
 	typicalRate int64
+	activeCount int64 // The writers that have recently sent records.
 	roundTrips  cluster.SiteRoundTrips
 	publishedAt time.Time
 	published   task.Broadcast
@@ -49,7 +50,7 @@ func (d *detector) addMeasurements(response *pb.AppendResponse) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	response.Time = int64(d.liveness.GetTime(d.scheduler.Now()))
-	response.TypicalBytesPerSecond = d.typicalRate
+	response.TypicalBytesPerSecond, response.ActiveWriterCount = d.typicalRate, d.activeCount
 }
 
 func (d *detector) setRepairing(isRepairing bool) {
@@ -125,7 +126,7 @@ func (d *detector) update(getState func() *cluster.State, replica cluster.Replic
 		report.Uptime = int64(now.Sub(d.startedAt))
 		report.SyncLag, report.IsRepairing = int64(d.getSyncLag(now)), d.isRepairing
 		d.report, d.publishedAt, d.longestSync = report, now, 0
-		d.typicalRate = getTypicalRate(report)
+		d.typicalRate, d.activeCount = getTypicalRate(report)
 		for _, lag := range report.Lags {
 			d.roundTrips.Record(now, site, d.state.Journals[cluster.JournalID(lag.Journal)].Location.GetSite(), time.Duration(lag.Peak))
 		}
@@ -149,8 +150,8 @@ func (d *detector) applyState(state *cluster.State, replica cluster.ReplicaID) {
 	}
 }
 
-// getTypicalRate returns the median rate that the writers would have if all of them sent records, or zero.
-func getTypicalRate(report *pb.WatchWritersResponse) (bytesPerSecond int64) {
+// getTypicalRate returns the median rate that the writers would have if all of them sent records, or zero, and the number that do.
+func getTypicalRate(report *pb.WatchWritersResponse) (bytesPerSecond, activeCount int64) {
 	var rates []int64
 	for _, lag := range report.Lags {
 		if lag.BytesPerSecond > 0 {
@@ -158,10 +159,10 @@ func getTypicalRate(report *pb.WatchWritersResponse) (bytesPerSecond int64) {
 		}
 	}
 	if len(rates) == 0 {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(rates)
-	return rates[(len(rates)-1)/2] * int64(len(rates)) / int64(len(report.Lags))
+	return rates[(len(rates)-1)/2] * int64(len(rates)) / int64(len(report.Lags)), int64(len(rates))
 }
 
 // OpenPresence records a presence connection of the writer of a journal.

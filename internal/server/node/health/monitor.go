@@ -36,10 +36,15 @@ type Monitor struct {
 	loops           [LoopCount]loop
 	roundTrips      cluster.SiteRoundTrips
 	role            pb.PlacementRole
+
+	producerMutex sync.Mutex
+	producers     map[uint64]producer
 }
 
 // NewMonitor returns a Monitor without measurements.
-func NewMonitor(config Config) *Monitor { return &Monitor{config: config} }
+func NewMonitor(config Config) *Monitor {
+	return &Monitor{config: config, producers: map[uint64]producer{}}
+}
 
 // RecordRevision records that the node serves the ranges that it owns at revision.
 func (m *Monitor) RecordRevision(revision int64) {
