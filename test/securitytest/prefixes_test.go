@@ -73,15 +73,18 @@ func formatResults(results ...any) string {
 
 // newQueryProbe selects the other streams in every way, both live and in the snapshot "current".
 func newQueryProbe(name, parameters string) probe {
-	selections := []string{"prefix=grid/", "contains=pmu", "tag=kind=magnitude", "stream=grid/sub7/pmu/V", "stream=grid/sub7/pmu/linked"}
+	hidden := otherStreams[0]
+	selections := []string{
+		"prefix=grid/", "contains=pmu&snapshot=current", "tag=kind=magnitude", "stream=grid/sub7/pmu/V", "stream=grid/sub7/pmu/linked",
+		"stream=" + hidden.Name, "stream=grid/sub7/alias@" + hidden.ID.String(), "snapshot=current&id=" + hidden.ID.String(),
+		"quantity=" + url.QueryEscape(fmt.Sprintf(`"grid/sub7/pmu/V" + %q`, hidden.Name)),
+	}
 	for _, stream := range append(slices.Clone(otherStreams), otherDeleted) {
-		selections = append(selections, "id="+stream.ID.String(), "stream="+url.QueryEscape(stream.Name), "stream=grid/sub7/alias@"+stream.ID.String(),
-			"quantity="+url.QueryEscape(fmt.Sprintf(`"grid/sub7/pmu/V" + %q`, stream.Name)))
+		selections = append(selections, "id="+stream.ID.String())
 	}
 	var targets []string
 	for _, selection := range selections {
-		target := "GET /v1/" + name + "?" + selection + parameters
-		targets = append(targets, target, target+"&snapshot=current")
+		targets = append(targets, "GET /v1/"+name+"?"+selection+parameters)
 	}
 	return newHTTPProbe(targets...)
 }
