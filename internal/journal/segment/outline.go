@@ -89,6 +89,18 @@ type layoutOutline struct {
 	streamDeletionCount int
 }
 
+// splitByRange yields the adjacent columns of each range. With a placement key, those are all.
+func (l *layoutOutline) splitByRange(yield func([]streamKey) bool) {
+	for start, end := 0, 0; start < len(l.columns); start = end {
+		for end < len(l.columns) && l.columns[end].RangeEpoch == l.columns[start].RangeEpoch {
+			end++
+		}
+		if !yield(l.columns[start:end]) {
+			return
+		}
+	}
+}
+
 // OutlineBuilder computes an outline from one record after another. The zero value has none.
 type OutlineBuilder struct {
 	layouts             []*layoutOutline
@@ -195,20 +207,21 @@ func (b *OutlineBuilder) summarizeBlocks() map[cluster.RangeEpoch]BlockSummary {
 	summaries := map[cluster.RangeEpoch]BlockSummary{}
 	var hashed []byte
 	for _, layout := range b.layouts {
-		for _, column := range layout.columns {
-			summary, exists := summaries[column.RangeEpoch]
+		for columns := range layout.splitByRange {
+			summary, exists := summaries[columns[0].RangeEpoch]
 			if !exists {
 				summary = BlockSummary{Interval: emptyInterval, IdentityDigest: 1}
 			}
 			summary.Interval = unite(summary.Interval, layout.interval)
 			if layout.effects&effectStreamDeletion != 0 {
 				summary.IdentityDigest = 0
-			} else if summary.IdentityDigest != 0 {
+			}
+			for index := 0; index < len(columns) && summary.IdentityDigest != 0; index++ {
 				// A sum does not depend on the order of the layouts, which differs between segments.
-				hashed = append(append(hashed[:0], layout.effects), column.id[:]...)
+				hashed = append(append(hashed[:0], layout.effects), columns[index].id[:]...)
 				summary.IdentityDigest += xxhash.Sum64(hashed)
 			}
-			summaries[column.RangeEpoch] = summary
+			summaries[columns[0].RangeEpoch] = summary
 		}
 	}
 	return summaries
@@ -221,8 +234,8 @@ func (b *OutlineBuilder) collectNumbers() map[cluster.RangeEpoch]map[uint64]uint
 		if layout.number == 0 {
 			continue
 		}
-		for _, column := range layout.columns {
-			key := column.RangeEpoch
+		for columns := range layout.splitByRange {
+			key := columns[0].RangeEpoch
 			if numbers[key] == nil {
 				numbers[key] = map[uint64]uint64{}
 			}
