@@ -158,6 +158,26 @@ func TestBusyJournalIsRewrittenAfterItsFlushPeriodAndBeforeTheReclaimLimit(t *te
 	}
 }
 
+func TestSmallSegmentsWaitOnlyInAGroupThatFlushesSoon(t *testing.T) {
+	for name, segmentCount := range map[string]int{"slow": 1, "fast": 32} {
+		t.Run(name, func(t *testing.T) {
+			f, replicas := newFixture(t, 1)
+			r := replicas[0]
+			const frameCount = 1 << 18
+			frames := batch.Frames{Times: journaltest.MakeRegularTimes(0, frameCount), Values: make([]float64, frameCount), ColumnCount: 1}
+			frames.Values[0] = 0.1 // No float32, so a segment has over 2 MiB.
+			layout := record.NewLayout([]*pb.Column{{Stream: pb.NewStream(series.Named("stream")), Epoch: 1}})
+			points := batch.Encode(frames, []int32{0})
+			for range segmentCount {
+				f.builder.Add(layout, &pb.Mutation{Points: points})
+				r.appendCommitted(f.makeRecord(true))
+			}
+			require.Empty(t, r.ListRewrites(t.Context(), time.Unix(1, 0)))
+			require.Equal(t, name == "slow", len(r.ListRewrites(t.Context(), time.Unix(6, 0))) > 0)
+		})
+	}
+}
+
 func TestFlushedSegmentIsFreedOnlyAfterItsCheckpoint(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r := replicas[0]

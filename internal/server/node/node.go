@@ -152,7 +152,7 @@ type Node struct {
 	diagnostics *diagnostics.Recorder
 	channels    multiplex.Server
 
-	routesDigest    atomic.Pointer[routesDigest]
+	sharedRoutes    atomic.Pointer[sharedRoutes]
 	routeWatchCount atomic.Int64
 
 	current atomic.Pointer[incarnation]

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,7 +39,7 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 	interval := max(time.Duration(request.HeartbeatIntervalMs)*time.Millisecond, minRouteHeartbeatInterval)
 	n.scheduler.Go(func() { n.scheduleRouteHeartbeats(ctx, interval, heartbeat) })
 	var sent *cluster.State
-	if state := n.configStore.Snapshot(); request.KnownDigest != 0 && request.KnownDigest == n.getRoutesDigest(state) {
+	if state := n.configStore.Snapshot(); request.KnownDigest != 0 && request.KnownDigest == n.getSharedRoutes(state).getDigest() {
 		sent = state
 	}
 	n.routeWatchCount.Add(1)
@@ -49,7 +50,7 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 	sites := siteNodeSelector{salt: cluster.JournalID(n.scheduler.Now().UnixNano()) * saltMultiplier}
 	for ctx.Err() == nil {
 		state, superseded := n.configStore.Watch()
-		update := diffRoutes(sent, state)
+		update := n.getSharedRoutes(state).makeUpdate(sent)
 		if record := state.GetFormerNames(); record != sentFormerNames {
 			update.FormerNames, sentFormerNames = []byte(record), record
 		}
@@ -98,19 +99,36 @@ func (n *Node) scheduleRouteHeartbeats(ctx context.Context, interval time.Durati
 	}
 }
 
-// routesDigest is the result of computeRoutesDigest for one state.
-type routesDigest struct {
-	state *cluster.State
-	value uint64
+// sharedRoutes has what all watches derive from one state. Each result takes a pass over all ranges.
+type sharedRoutes struct {
+	state     *cluster.State
+	getDigest func() uint64
+
+	mutex sync.Mutex
+	// changes has the result of listChangedRoutes for each earlier state.
+	changes map[*cluster.State][]*pb.OwnerRoutes
 }
 
-func (n *Node) getRoutesDigest(state *cluster.State) uint64 {
-	cached := n.routesDigest.Load()
-	if cached == nil || cached.state != state {
-		cached = &routesDigest{state, computeRoutesDigest(state)}
-		n.routesDigest.Store(cached)
+func (n *Node) getSharedRoutes(state *cluster.State) *sharedRoutes {
+	shared := n.sharedRoutes.Load()
+	if shared == nil || shared.state != state {
+		getDigest := sync.OnceValue(func() uint64 { return computeRoutesDigest(state) })
+		shared = &sharedRoutes{state: state, getDigest: getDigest, changes: map[*cluster.State][]*pb.OwnerRoutes{}}
+		n.sharedRoutes.Store(shared)
 	}
-	return cached.value
+	return shared
+}
+
+// makeUpdate returns the routes that differ from those of previous, which may be nil. The caller must not modify its Owners.
+func (s *sharedRoutes) makeUpdate(previous *cluster.State) *pb.RouteUpdate {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	owners, isKnown := s.changes[previous]
+	if !isKnown && previous != s.state {
+		owners = listChangedRoutes(previous, s.state)
+		s.changes[previous] = owners
+	}
+	return &pb.RouteUpdate{ClusterId: s.state.ClusterID, RangeCount: uint32(len(s.state.Ranges)), Owners: owners}
 }
 
 func computeRoutesDigest(state *cluster.State) uint64 {
@@ -122,12 +140,7 @@ func computeRoutesDigest(state *cluster.State) uint64 {
 	})
 }
 
-// diffRoutes returns the routes of state that differ from those of previous, which may be nil.
-func diffRoutes(previous, state *cluster.State) *pb.RouteUpdate {
-	update := &pb.RouteUpdate{ClusterId: state.ClusterID, RangeCount: uint32(len(state.Ranges))}
-	if previous == state {
-		return update
-	}
+func listChangedRoutes(previous, state *cluster.State) (changed []*pb.OwnerRoutes) {
 	owners := map[cluster.JournalID]*pb.OwnerRoutes{}
 	for _, r := range state.ListTransferredRanges(previous) {
 		routes := owners[r.Owner]
@@ -135,10 +148,10 @@ func diffRoutes(previous, state *cluster.State) *pb.RouteUpdate {
 			owner := state.Journals[r.Owner]
 			routes = &pb.OwnerRoutes{Address: owner.Address, Node: owner.Node, Location: string(owner.Location)}
 			owners[r.Owner] = routes
-			update.Owners = append(update.Owners, routes)
+			changed = append(changed, routes)
 		}
 		routes.Ranges = append(routes.Ranges, r.Index)
 		routes.Epochs = append(routes.Epochs, r.Epoch)
 	}
-	return update
+	return changed
 }
