@@ -41,15 +41,16 @@ func (c *Client) WindowsMany(ctx context.Context, ids []series.StreamID, interva
 // part may be empty. If the result is incomplete, the last element is an error.
 // The warnings of the parts count the omitted samples.
 func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[Part[[]series.Window], error] {
-	if c.keepsFlaggedSamples || c.reader.Run != nil {
-		return c.reader.WithStatistics().ScanWindows(ctx, ids, interval, width)
-	}
 	plan := c.newPlan(ids, interval)
 	plan.Windows = &query.WindowRule{Width: width}
 	if c.reader.UsesArithmeticMeans {
 		plan.Windows.Mean = quantity.MeanArithmetic
 	}
 	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Window]], error) {
+		if c.keepsFlaggedSamples || c.reader.Run != nil {
+			executor.Reader.UsesStatistics = true
+			return query.Result[Part[[]series.Window]]{Parts: executor.Reader.ScanWindows(ctx, ids, interval, width)}, nil
+		}
 		result, err := executor.ScanWindows(ctx, plan)
 		return query.ConvertParts(result.Result, quantity.ListRemainingWindows), err
 	})

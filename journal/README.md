@@ -75,6 +75,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Leaf compression](decisions/leaf-compression.md)
 - [The store keeps conflicting values](decisions/conflicting-values.md)
 - [Garbage collection](decisions/garbage-collection.md)
+- [Statistics that outlive the points](decisions/retention-rules.md)
 - [Snapshots, undo and data backup](decisions/snapshots-undo-and-backup.md)
 - [A snapshot's size is exact or absent](decisions/exact-snapshot-sizes.md)
 - [A repair saves intact leaves, and flushes before it drops deferred writes](decisions/repair-saves-leaves.md)

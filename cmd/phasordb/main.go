@@ -38,7 +38,7 @@ type commands struct {
 	Rules     rulesCommand     `cmd:"" group:"Client commands" help:"Store derived streams, and raise alarms."`
 
 	Verify     verifyCommand     `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
-	Retention  retentionCommand  `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`
+	Retention  retentionCommand  `cmd:"" group:"Operations" help:"Print or change the rules by which the cluster deletes old points, and keeps their statistics."`
 	Audit      auditCommand      `cmd:"" group:"Operations" help:"Print who deleted or changed what, and the refused credentials."`
 	Certs      certsCommand      `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
 	Token      tokenCommand      `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`

@@ -39,6 +39,7 @@ type rangeLoad struct {
 // every range, unless the result is empty. A stream is divided in time only if its range is too large, and then between its windows.
 func (e *Executor) PlanPartitions(ctx context.Context, plan *Plan, rowCount int) ([]Partition, error) {
 	loads, extent := make([]rangeLoad, e.Reader.RangeCount()), series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	e.Reader.UsesStatistics = plan.Windows != nil && !plan.isAnalysis()
 	err := e.VisitSelection(plan.Selection, func(selection Selection) error {
 		part := *plan
 		part.Selection = selection

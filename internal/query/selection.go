@@ -256,6 +256,11 @@ func (e *Executor) limitToData(ctx context.Context, ids []series.StreamID, bound
 	if !bounds.OmitsStart && !bounds.OmitsEnd {
 		return interval, nil
 	}
+	if bounds.OmitsStart && e.expiry != nil { // No later read covers the expired times, so none would report them.
+		if _, err := e.Reader.HasConflicts(ctx, ids, series.Interval{Start: series.MinTime, End: series.MinTime + 1}); err != nil {
+			return interval, err
+		}
+	}
 	extent, hasPoints, err := e.Reader.Extent(ctx, ids)
 	if !hasPoints {
 		return series.Interval{Start: interval.Start, End: interval.Start}, err

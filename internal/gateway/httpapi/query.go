@@ -186,7 +186,7 @@ func (b *replyBody) finishReply(buffer *bufio.Writer) error {
 
 func (b *replyBody) addWarning(warning series.Warning) {
 	b.warningCount++
-	if warning.Code == series.WarningConflicts { // A query has at most one, and adds it late.
+	if warning.Code == series.WarningConflicts || warning.Code == series.WarningExpired { // A query has at most one of each, and adds them late.
 		b.messages = slices.Insert(b.messages, 0, warning.Message)
 	} else if b.warningCount <= maxWarningHeaders {
 		b.messages = append(b.messages, warning.Message)

@@ -8,6 +8,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// One request covers the intervals that at most maxSkippedRollups separate.
+const maxSkippedRollups = 1024
+
 // hasRollups reports whether the owner has computed a part of window from rollups.
 func (f windowFilter) hasRollups(window series.Interval) bool {
 	return f.rollups.Width > 0 && window.Start < f.rollups.Span.End
@@ -25,7 +28,6 @@ func (f windowFilter) divideAtRollups(window series.Interval) WindowGrid {
 // addRollups adds the unflagged samples of the rollups in intervals, which are in time order. It returns the parts of those that have points instead.
 func (f windowFilter) addRollups(ctx context.Context, intervals []series.Interval, state *windowAggregator) ([]series.Interval, error) {
 	for len(intervals) > 0 && f.hasRollups(intervals[0]) {
-		// One request covers the intervals that at most a leaf separates.
 		count := 1
 		for ; count < len(intervals) && f.hasRollups(intervals[count]); count++ {
 			if uint64(intervals[count].Start-intervals[count-1].End)/uint64(f.rollups.Width) > maxSkippedRollups {
@@ -45,12 +47,9 @@ func (f windowFilter) addRollups(ctx context.Context, intervals []series.Interva
 	return intervals, nil
 }
 
-const maxSkippedRollups = 1024
-
 func (f windowFilter) addAdjacentRollups(ctx context.Context, intervals []series.Interval, state *windowAggregator) error {
-	stream := f.stored.Stream
 	covered := series.Interval{Start: intervals[0].Start, End: min(intervals[len(intervals)-1].End, f.rollups.Span.End)}
-	for part, err := range f.reader.Source.ScanRollups(ctx, stream.ID, covered) {
+	for part, err := range f.reader.Source.ScanRollups(ctx, f.stored.Stream.ID, covered) {
 		if err != nil {
 			return err
 		}
@@ -59,18 +58,34 @@ func (f windowFilter) addAdjacentRollups(ctx context.Context, intervals []series
 			for next.First >= intervals[0].End {
 				intervals = intervals[1:]
 			}
-			switch {
-			case next.First < intervals[0].Start:
-			case f.reader.StatusMask != series.BadStatusMask:
-				return invalidf("the points of stream %q have expired, and their statistics allow only exclude_status=bad or none", stream.Name)
-			case !next.HasStatus:
-				return invalidf("the points of stream %q expired while their status words were unknown, so their statistics need exclude_status=none", stream.Name)
-			case next.Unflagged.Count > 0:
-				state.startWindow(next.First)
-				state.total.Extend(&next.Unflagged.Summary)
-				next.AddVectors(&state.vectors, &next.Unflagged, state.fullTurn)
+			if next.First >= intervals[0].Start {
+				if err := f.reader.addRollup(f.stored, next, state); err != nil {
+					return err
+				}
 			}
 		}
+	}
+	return nil
+}
+
+// addRollup adds the samples of next that r does not exclude. It fails if a rollup cannot give those of one window.
+func (r Reader) addRollup(stored *Quantity, next *rollup.Rollup, state *windowAggregator) error {
+	totals, name := &next.Totals, stored.Stream.Name
+	switch {
+	case next.First < state.grid.Interval.Start || next.Last >= state.grid.findWindow(next.First).End:
+		return invalidf("the points of stream %q have expired, and a bound of a window divides their statistics", name)
+	case r.StatusMask == 0 || !stored.inputs[0].getColumnKey().isFiltered:
+	case r.StatusMask != series.BadStatusMask:
+		return invalidf("the points of stream %q have expired, and their statistics allow only exclude_status=bad or none", name)
+	case !next.HasStatus:
+		return invalidf("the points of stream %q have expired while their status words were unknown, so their statistics need exclude_status=none", name)
+	default:
+		totals = &next.Unflagged
+	}
+	if totals.Count > 0 {
+		state.startWindow(next.First)
+		state.total.Extend(&totals.Summary)
+		next.AddVectors(&state.vectors, totals, state.fullTurn)
 	}
 	return nil
 }

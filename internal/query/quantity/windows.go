@@ -32,13 +32,33 @@ func (g WindowGrid) findWindow(pointTime int64) series.Interval {
 	return series.Interval{Start: start, End: start + int64(min(uint64(g.Width), uint64(g.Interval.End-start)))}
 }
 
-// ScanWindows yields the statistics of each window that contains a point of q. It reads every point.
+// ScanWindows yields the statistics of each window that contains a point of q. It reads every point, and every rollup if the Source uses those.
 func (r Reader) ScanWindows(ctx context.Context, q *Quantity, grid WindowGrid, mean Mean) iter.Seq2[[]series.Window, error] {
 	state := &windowAggregator{grid: grid, angleRange: q.result.angleRange, isAlwaysCircular: mean == MeanCircular}
 	if mean != MeanArithmetic {
 		state.fullTurn = q.GetFullTurn()
 	}
-	return aggregatePoints(ctx, r.ScanPoints(ctx, q, grid.Interval), state)
+	return func(yield func([]series.Window, error) bool) {
+		extents, err := r.Source.DescribeStatistics(ctx, []series.StreamID{q.Stream.ID})
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		expired, remaining := grid.Interval, grid.Interval
+		if extents[0].Width > 0 {
+			expired.End = min(max(extents[0].Span.End, expired.Start), expired.End)
+			remaining.Start = expired.End
+			for part, err := range r.Source.ScanRollups(ctx, q.Stream.ID, expired) {
+				for index := 0; index < len(part.Data) && err == nil; index++ {
+					err = r.addRollup(q, &part.Data[index], state)
+				}
+				if !yield(state.takeResults(false), err) || err != nil {
+					return
+				}
+			}
+		}
+		aggregatePoints(ctx, r.ScanPoints(ctx, q, remaining), state)(yield)
+	}
 }
 
 // PrefetchWindows is ScanWindows for each of quantities in turn, with several in progress.

@@ -11,8 +11,8 @@ import (
 
 // These are the sizes of a rollup of float32 measurements. BenchmarkRollups measures them.
 const (
-	typicalRollupBytes      = 17
-	typicalAngleRollupBytes = 31
+	typicalRollupBytes      = 14
+	typicalAngleRollupBytes = 29
 )
 
 // EstimateExpiry returns the streams of a root that have data before their cutoffs. It reads two paths of each tree, and no leaf.

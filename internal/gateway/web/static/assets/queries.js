@@ -11,6 +11,8 @@ import { countStoredPoints, createPointTrace, createWindowTrace, markIncompleteW
 // The data on each side of the view, as a fraction of it, lets lines reach the edges.
 const MARGIN = 0.25;
 const MAX_POINTS_PER_WINDOW = 2;
+const EXPIRY_PATTERN = /(points have|data has|points of stream .* have) expired/;
+const EXPIRY_MESSAGE = "Points in or beside this view have expired. The plots show their statistics where a retention rule keeps those.";
 const CONFLICT_MESSAGE = "Some times in or beside this view have conflicting values. The plots show the preferred ones, and “phasordb query conflicts” lists the others.";
 
 /** @param {Stream[]} streams */
@@ -58,16 +60,19 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
   const windows = await fetchBatch("windows", ids, { ...interval, ...flagParameters, max_windows: maxWindows }, signal);
   /** @type {Map<string, Trace>} */
   const traces = new Map();
+  /** @type {Map<string, Trace>} */
+  const windowTraces = new Map();
   /** @type {string[]} */
   const flaggedIds = [];
   ids.forEach((id, index) => {
     const trace = { ...createWindowTrace(windows.streams[index], view), showsFlagged };
+    windowTraces.set(id, trace);
     if (countStoredPoints(trace, interval) > maxPoints) traces.set(id, trace);
     else if (summarizeTrace(trace, interval).flaggedCount > 0) flaggedIds.push(id);
   });
 
   const sparseIds = ids.filter((id) => !traces.has(id));
-  /** @type {[{streams: PointsReply[]}, {streams: PointsReply[]}, void, void]} */
+  /** @type {[{streams: PointsReply[], warning: string}, {streams: PointsReply[]}, void, void]} */
   const [points, goodPoints] = await Promise.all([
     fetchBatch("raw", sparseIds, interval, signal),
     fetchBatch("raw", flaggedIds, { ...interval, exclude_status: "bad" }, signal),
@@ -76,13 +81,19 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
   ]);
   const goodTimes = new Map(flaggedIds.map((id, index) => [id, new Set(goodPoints.streams[index].times)]));
   sparseIds.forEach((id, index) => traces.set(id, { ...createPointTrace(points.streams[index], view, goodTimes.get(id), showsFlagged), showsFlagged }));
+  const hasExpiredPoints = EXPIRY_PATTERN.test(points.warning);
+  for (const [index, id] of sparseIds.entries()) {
+    const summarized = windowTraces.get(id);
+    if (hasExpiredPoints && summarized && countStoredPoints(summarized, interval) > points.streams[index].times.length) traces.set(id, summarized);
+  }
   for (const trace of traces.values()) {
     trace.hasConflicts = warnsOfConflicts(windows.warning);
     if (trace.width) markIncompleteWindows(trace);
   }
   // The traces show what the other warnings say.
   const uncertainFlags = Array.from(windows.warning.matchAll(/"the (result may include flagged samples(?:[^"\\]|\\.)*)"/g), (match) => `The ${match[1]}.`);
-  return { traces, warning: uncertainFlags.join(" ") };
+  const expiryMessages = hasExpiredPoints || EXPIRY_PATTERN.test(windows.warning) ? [EXPIRY_MESSAGE] : [];
+  return { traces, warning: [...uncertainFlags, ...expiryMessages].join(" ") };
 }
 
 /**
@@ -109,7 +120,11 @@ async function splitWindows(traces, bound, flagParameters, signal) {
     const replies = await fetchBatch("windows", [...traces.keys()], { ...part, ...flagParameters, width: getSpan(part) }, signal);
     return replies.streams.map((reply) => parseWindows(reply, getSpan(part)));
   };
-  const [before, after] = await Promise.all([fetchPart({ start, end: bound }), fetchPart({ start: bound, end })]);
+  const parts = await Promise.all([fetchPart({ start, end: bound }), fetchPart({ start: bound, end })]).catch((error) => {
+    if (!EXPIRY_PATTERN.test(error.message)) throw error; // The statistics of expired points cannot be divided.
+  });
+  if (!parts) return;
+  const [before, after] = parts;
   for (const [index, trace] of [...traces.values()].entries()) {
     replaceSamples(trace, { start, end }, [...before[index], ...after[index]]);
   }
