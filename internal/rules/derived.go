@@ -19,9 +19,11 @@ const (
 	derivedInterval = 250 * time.Millisecond
 	// A sample whose time is within statusTimeout of the clock waits for its status word, so that filler is not stored and then deleted.
 	statusTimeout = 5 * time.Second
-	// A job of the backlog reads about backlogPointCount points of each stream.
-	backlogWorkerCount = 16
-	backlogPointCount  = 32 << 10
+	// Intervals of the backlog up to maxBatchedSpan share queries, because each query makes a node apply the queued writes of a whole range.
+	// A longer one is read in parts with about backlogPointCount points of each stream.
+	maxBatchedSpan     = 5 * time.Minute
+	backlogPointCount  = 64 << 10
+	backlogWorkerCount = 4
 )
 
 // derivedRunner keeps each derived stream of a plan equal to its expression. A job evaluates an interval, and writes what differs from the output.
@@ -31,6 +33,8 @@ type derivedRunner struct {
 	*Engine
 	instances []*instance
 	writer    *client.Writer
+	// hadBacklog describes the last checkpoint.
+	hadBacklog bool
 
 	mutex    sync.Mutex
 	progress []derivedProgress
@@ -137,8 +141,9 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 		return err
 	}
 	for offset, point := range points {
-		if point != nil {
-			r.progress[owners[offset]].backlog.add(series.Interval{Start: max(point.Time, r.instances[owners[offset]].rule.start), End: series.EndOfTime})
+		if planned := r.instances[owners[offset]]; point != nil {
+			end := max(r.feed.tails[ids[offset]].start, r.feed.tails[planned.output.ID].start) // The subscription reports later points.
+			r.progress[owners[offset]].backlog.add(intersectIntervals(planned.addMargins(series.Interval{Start: point.Time, End: end}), planned.rule.getStoredInterval()))
 		}
 	}
 	return r.saveCheckpoint()
@@ -156,7 +161,7 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 	for range backlogWorkerCount {
 		group.Go(func() {
 			task.System.Repeat(ctx, derivedInterval, func() {
-				for ctx.Err() == nil && r.runBacklogJob(ctx) {
+				for ctx.Err() == nil && r.runBacklogBatch(ctx) {
 				}
 			})
 		})
@@ -173,7 +178,7 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) {
-			r.progress[index].changed.add(intersectIntervals(interval, series.Interval{Start: r.instances[index].rule.start, End: series.EndOfTime}))
+			r.progress[index].changed.add(intersectIntervals(interval, r.instances[index].rule.getStoredInterval()))
 		})
 		r.cursor = batch.Cursor
 	}))
@@ -184,12 +189,19 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 func (r *derivedRunner) saveCheckpoint() error {
 	r.mutex.Lock()
 	checkpoint := derivedCheckpoint{Cursor: r.cursor, Streams: map[series.StreamID]derivedRecord{}}
+	pendingCount := 0
 	for index, planned := range r.instances {
 		progress, record := &r.progress[index], derivedRecord{Definition: planned.definition, Fingerprint: planned.fingerprint, InputIDs: planned.inputIDs}
 		record.Pending.add(slices.Concat(progress.changed, progress.backlog, progress.deferred, intervalSet{progress.liveJob, progress.backlogJob})...)
-		checkpoint.Streams[planned.output.ID] = record
+		if checkpoint.Streams[planned.output.ID] = record; len(progress.backlog) > 0 || progress.backlogJob != (series.Interval{}) {
+			pendingCount++
+		}
 	}
 	r.mutex.Unlock()
+	if pendingCount > 0 || r.hadBacklog {
+		r.logger.Info("derived streams with a backlog", "count", pendingCount)
+	}
+	r.hadBacklog = pendingCount > 0
 	return r.state.save(map[string]any{derivedKey: checkpoint}, nil)
 }
 
@@ -255,40 +267,60 @@ func (r *derivedRunner) runLiveBatch(ctx context.Context, jobs []job) {
 	}
 }
 
-// runBacklogJob returns false if there is none.
-func (r *derivedRunner) runBacklogJob(ctx context.Context) bool {
-	taken, exists := r.takeBacklogJob()
-	if !exists {
+// runBacklogBatch returns false if there is no job.
+func (r *derivedRunner) runBacklogBatch(ctx context.Context) bool {
+	jobs := r.takeBacklogJobs()
+	if len(jobs) == 0 {
 		return false
 	}
-	part, err := readLimitedPoints(ctx, r.connection, taken, backlogPointCount)
-	covered, unfinished := part.interval, r.writeDifferences(ctx, []job{part}, err)()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	progress := &r.progress[taken.index]
-	progress.backlog.add(series.Interval{Start: covered.End, End: taken.interval.End})
-	progress.deferred.add(unfinished[0])
-	for _, interval := range progress.overlapped {
-		progress.deferred.add(intersectIntervals(interval, covered))
+	if measureInterval(jobs[0].interval) > uint64(maxBatchedSpan) {
+		part, err := readLimitedPoints(ctx, r.connection, jobs[0], backlogPointCount)
+		r.finishBacklogJobs(ctx, []job{part}, err)
+		return true
 	}
-	progress.backlogJob, progress.overlapped = series.Interval{}, nil
+	for _, group := range groupJobs(jobs) {
+		r.finishBacklogJobs(ctx, group, readPoints(ctx, r.connection, group))
+	}
 	return true
 }
 
-func (r *derivedRunner) takeBacklogJob() (_ job, exists bool) {
+// takeBacklogJobs returns one long job, or several short ones.
+func (r *derivedRunner) takeBacklogJobs() (jobs []job) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for range r.progress {
+	for cost, step := 0.0, 0; step < len(r.progress) && cost < maxQueryCost; step++ {
 		index := r.nextBacklogIndex
-		r.nextBacklogIndex = (index + 1) % len(r.progress)
-		if progress := &r.progress[index]; len(progress.backlog) > 0 && progress.backlogJob == (series.Interval{}) {
-			last := len(progress.backlog) - 1
+		progress := &r.progress[index]
+		if last := len(progress.backlog) - 1; last >= 0 && progress.backlogJob == (series.Interval{}) {
+			if cost += estimateCost(len(r.instances[index].readIDs), progress.backlog[last]); measureInterval(progress.backlog[last]) > uint64(maxBatchedSpan) {
+				if len(jobs) > 0 {
+					break
+				}
+				cost = maxQueryCost
+			}
 			progress.backlogJob, progress.backlog = progress.backlog[last], progress.backlog[:last]
 			progress.overlapped.add(progress.liveJob)
-			return job{index: index, instance: r.instances[index], interval: progress.backlogJob}, true
+			jobs = append(jobs, job{index: index, instance: r.instances[index], interval: progress.backlogJob})
 		}
+		r.nextBacklogIndex = (index + 1) % len(r.progress)
 	}
-	return job{}, false
+	return jobs
+}
+
+// finishBacklogJobs takes jobs that cover the start of their instances' backlogJob.
+func (r *derivedRunner) finishBacklogJobs(ctx context.Context, jobs []job, readError error) {
+	unfinished := r.writeDifferences(ctx, jobs, readError)()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for offset, ended := range jobs {
+		progress := &r.progress[ended.index]
+		progress.backlog.add(series.Interval{Start: ended.interval.End, End: progress.backlogJob.End})
+		progress.deferred.add(unfinished[offset])
+		for _, interval := range progress.overlapped {
+			progress.deferred.add(intersectIntervals(interval, ended.interval))
+		}
+		progress.backlogJob, progress.overlapped = series.Interval{}, nil
+	}
 }
 
 // writeDifferences starts the mutations that jobs need, unless readError is set.
@@ -338,7 +370,7 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	progress := &r.progress[current.index]
 	progress.evaluationMutex.Lock()
 	defer progress.evaluationMutex.Unlock()
-	expected, err := current.evaluate(ctx, intersectIntervals(current.interval, series.Interval{Start: current.instance.rule.start, End: series.EndOfTime}))
+	expected, err := current.evaluate(ctx, intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
 		r.reportFailure(ctx, "a derived stream has no samples", err)
 	}

@@ -11,8 +11,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// A feed keeps the points of each stream that are up to tailSpan older than its last one.
-const tailSpan = 2 * time.Second
+// A tail keeps the points from keptSpan before the end of its last job, up to a length of maxTailSpan.
+const (
+	keptSpan    = lookback + 250*time.Millisecond
+	maxTailSpan = maxJobSpan + keptSpan
+)
 
 // feed turns the changes of a subscription into the intervals that instances must evaluate. It keeps
 // the newest points, so that live data needs no query. It is not safe for concurrent use.
@@ -131,8 +134,8 @@ func (t *tail) addPoints(change *series.Change, column int) {
 			t.moveStart(timestamp + 1)
 		}
 	}
-	if count := len(t.points.Times); count > 0 && uint64(t.points.Times[count-1]-t.points.Times[0]) > uint64(tailSpan+tailSpan/4) {
-		t.moveStart(t.points.Times[count-1] - int64(tailSpan))
+	if count := len(t.points.Times); count > 0 && uint64(t.points.Times[count-1]-t.points.Times[0]) > uint64(maxTailSpan+time.Second) {
+		t.moveStart(t.points.Times[count-1] - int64(maxTailSpan))
 	}
 }
 
@@ -150,15 +153,18 @@ func (t *tail) moveStart(start int64) {
 func (f *feed) newJob(index int, interval series.Interval) job {
 	created := job{index: index, instance: f.instances[index], interval: interval}
 	start, points := created.instance.addMargins(interval).Start, make([]series.Points, len(f.instanceTails[index]))
+	keptStart, isCovered := widenInterval(series.Interval{Start: interval.End}, keptSpan).Start, true
 	for offset, read := range f.instanceTails[index] {
 		if read.writer == index {
 			continue
 		}
-		if start < read.start {
-			return created
+		isCovered, points[offset] = isCovered && start >= read.start, read.points
+		if count := len(read.points.Times); count > 0 && keptStart > read.start && keptStart <= read.points.Times[count-1] {
+			read.moveStart(keptStart)
 		}
-		points[offset] = read.points
 	}
-	created.points = points
+	if isCovered {
+		created.points = points
+	}
 	return created
 }

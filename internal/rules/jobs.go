@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// A job of a lane covers at most maxJobSpan, and one query reads at most maxQueryStreams.
-	maxJobSpan      = 5 * time.Second
-	maxQueryStreams = 4096
+	// A job of a lane covers at most maxJobSpan.
+	maxJobSpan = 15 * time.Second
+	// maxQueryCost limits the streams of a query times its seconds, of which it counts at least one.
+	maxQueryCost = 10_000
 	// Jobs share a query if its interval is at most twice as long as the shortest of them, plus sharedSlack.
 	sharedSlack = 250 * time.Millisecond
 )
@@ -26,6 +27,10 @@ type job struct {
 	interval series.Interval
 	// points has those of each of the instance's readIDs, and can exceed the interval. It is nil until they are read.
 	points []series.Points
+}
+
+func estimateCost(streamCount int, interval series.Interval) float64 {
+	return float64(streamCount) * max(1, float64(measureInterval(interval))/float64(time.Second))
 }
 
 // laneKey separates jobs that can wait for different things, so that a failed node or a slow query delays only the instances that need it.
@@ -98,11 +103,11 @@ func groupJobs(jobs []job) (groups [][]job) {
 	}
 	slices.SortFunc(jobs, func(first, second job) int { return cmp.Compare(second.interval.Start, first.interval.Start) })
 	for len(jobs) > 0 {
-		union, shortest, streamCount, count := jobs[0].interval, uint64(maxJobSpan), 0, 0
+		union, shortest, streamCount, count := jobs[0].interval, measureInterval(jobs[0].interval), 0, 0
 		for ; count < len(jobs); count++ {
 			next := jobs[count]
 			union, shortest = uniteIntervals(union, next.interval), min(shortest, measureInterval(next.interval))
-			if streamCount += len(next.instance.readIDs); count > 0 && (streamCount > maxQueryStreams || measureInterval(union) > 2*shortest+uint64(sharedSlack)) {
+			if streamCount += len(next.instance.readIDs); count > 0 && (estimateCost(streamCount, union) > maxQueryCost || measureInterval(union) > 2*shortest+uint64(sharedSlack)) {
 				break
 			}
 		}
@@ -137,11 +142,6 @@ func readPoints(ctx context.Context, connection *client.Client, jobs []job) erro
 
 // readLimitedPoints returns the start of whole that has about pointLimit points of each stream, with those points.
 func readLimitedPoints(ctx context.Context, connection *client.Client, whole job, pointLimit int) (job, error) {
-	if measureInterval(whole.interval) <= uint64(maxJobSpan) {
-		jobs := []job{whole}
-		err := readPoints(ctx, connection, jobs)
-		return jobs[0], err
-	}
 	part := whole
 	for _, id := range whole.instance.readIDs {
 		var points series.Points

@@ -83,6 +83,10 @@ func parseRules(rules []Rule) error {
 
 func (r *Rule) isAlarm() bool { return r.Store == "" }
 
+func (r *Rule) getStoredInterval() series.Interval {
+	return series.Interval{Start: r.start, End: series.EndOfTime}
+}
+
 // parseFields validates r, and sets its defaults and its unexported fields.
 func (r *Rule) parseFields() (err error) {
 	hasPlaceholder := func(text string) bool {

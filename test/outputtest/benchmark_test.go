@@ -193,7 +193,7 @@ func BenchmarkRules(b *testing.B) {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
 			f, hook := startFleet(b, rate), startWebhook(b)
 			rules := f.startMeasuredCommand(b, "rules", writeFile(b, fmt.Sprintf(fleetRules, hook.URL)))
-			rules.waitForLog(b, "evaluating alarms")
+			rules.waitForLog(b, `backlog","count":0`)
 			time.Sleep(warmUpDuration)
 			start := time.Now()
 			rules.measureUsage(b)
