@@ -204,7 +204,7 @@ func (r *alarmRunner) evaluateGroup(ctx context.Context, jobs []job) error {
 	var filled []*outbox
 	for offset := range jobs {
 		current, alarm := &jobs[offset], jobs[offset].instance
-		samples, err := current.evaluate(ctx, current.interval)
+		samples, err := current.evaluate(current.interval)
 		if err != nil {
 			r.reportFailure(ctx, "an alarm has no samples", err)
 		}

@@ -370,7 +370,7 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	progress := &r.progress[current.index]
 	progress.evaluationMutex.Lock()
 	defer progress.evaluationMutex.Unlock()
-	expected, err := current.evaluate(ctx, intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
+	expected, err := current.evaluate(intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
 		r.reportFailure(ctx, "a derived stream has no samples", err)
 	}

@@ -1,7 +1,7 @@
 package rules
 
 import (
-	"context"
+	"fmt"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/query/quantity"
@@ -31,19 +31,25 @@ func (i *instance) addMargins(interval series.Interval) series.Interval {
 	return widenInterval(interval, 3*i.rule.tolerance)
 }
 
-// evaluate returns what a query of the expression in interval would, if the stored points were those of j.
-// Its error means that the inputs have no time in common. The jobs of one instance must not call it concurrently.
-func (j *job) evaluate(ctx context.Context, interval series.Interval) (result series.Points, _ error) {
+func (j *job) getPoints(id series.StreamID, interval series.Interval) series.Points {
+	return slicePoints(j.points[slices.Index(j.instance.readIDs, id)], interval)
+}
+
+func slicePoints(points series.Points, interval series.Interval) series.Points {
+	start, _ := slices.BinarySearch(points.Times, interval.Start)
+	end, _ := slices.BinarySearch(points.Times, max(interval.Start, interval.End))
+	return series.Points{Times: points.Times[start:end], Values: points.Values[start:end]}
+}
+
+// evaluate returns what a query of the expression in interval would, if the stored points were those of j. An error
+// explains an empty result. The jobs of one instance must not call it concurrently.
+func (j *job) evaluate(interval series.Interval) (series.Points, error) {
 	i := j.instance
-	reader := quantity.Reader{Source: jobSource{job: j}, StatusMask: series.BadStatusMask, Tolerance: i.rule.tolerance}
-	for points, err := range reader.ScanPoints(ctx, i.quantity, i.addMargins(interval)) {
-		if err != nil {
-			return series.Points{}, err
-		}
-		points = slicePoints(points, interval)
-		result.Times, result.Values = append(result.Times, points.Times...), append(result.Values, points.Values...)
+	points, hasUnpairedInputs := i.quantity.EvaluatePoints(func(id series.StreamID) series.Points { return j.getPoints(id, i.addMargins(interval)) }, i.rule.tolerance)
+	if hasUnpairedInputs {
+		return series.Points{}, fmt.Errorf("rule %q: the streams of %s have no time in common; set a tolerance that pairs their samples", i.rule.Name, i.expression)
 	}
-	return result, nil
+	return slicePoints(points, interval), nil
 }
 
 // checkStatusWords reports for each of times, which are in order, whether every status stream has a word there that flags nothing.

@@ -39,6 +39,11 @@ type alignment struct {
 	extents []series.Interval
 }
 
+func newAlignment(q *Quantity, countedInterval series.Interval) alignment {
+	extents := slices.Repeat([]series.Interval{{Start: series.EndOfTime, End: series.MinTime}}, len(q.inputs))
+	return alignment{countedInterval: countedInterval, extents: extents}
+}
+
 func newInputTable(quantities []*Quantity, countedInterval series.Interval) *inputTable {
 	t := &inputTable{quantities: quantities, indexes: map[columnKey]int{}, isStatus: map[series.StreamID]bool{}}
 	for _, q := range quantities {
@@ -50,8 +55,7 @@ func newInputTable(quantities []*Quantity, countedInterval series.Interval) *inp
 				t.isStatus[input.status.ID] = true
 			}
 		}
-		extents := slices.Repeat([]series.Interval{{Start: series.EndOfTime, End: series.MinTime}}, len(q.inputs))
-		t.alignments = append(t.alignments, alignment{countedInterval: countedInterval, extents: extents})
+		t.alignments = append(t.alignments, newAlignment(q, countedInterval))
 	}
 	return t
 }
