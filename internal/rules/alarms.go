@@ -49,7 +49,7 @@ type alarmProgress struct {
 func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 	writer := e.connection.NewWriter(client.WriterOptions{})
 	defer writer.Close()
-	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances), outboxes: map[*Rule][]*outbox{}}
+	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances, e.needsPlan), outboxes: map[*Rule][]*outbox{}}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range e.rules {
 		if rule := &e.rules[index]; rule.isAlarm() {
@@ -90,7 +90,7 @@ func (r *alarmRunner) followInputs(ctx context.Context) error {
 			}
 		})
 	})
-	fail(r.consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
+	fail(consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
@@ -148,6 +148,9 @@ func (r *alarmRunner) takeJobs() (jobs []job) {
 	defer r.mutex.Unlock()
 	now := time.Now()
 	for index := range r.progress {
+		if r.feed.isOutdated[index] { // The next plan continues after its last sample.
+			continue
+		}
 		if interval, exists := r.progress[index].takeInterval(now); exists {
 			jobs = append(jobs, r.feed.newJob(index, interval))
 		}

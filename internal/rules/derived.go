@@ -71,7 +71,7 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 	if len(instances) == 0 {
 		return r.saveCheckpoint()
 	}
-	r.feed = newFeed(instances)
+	r.feed = newFeed(instances, e.needsPlan)
 	subscription, err := r.feed.subscribe(ctx, e.connection, saved.Cursor)
 	if err == nil {
 		defer subscription.Close()
@@ -174,7 +174,7 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 			}
 		})
 	})
-	fail(r.consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
+	fail(consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) {

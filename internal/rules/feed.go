@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
 )
@@ -26,6 +27,9 @@ type feed struct {
 	bindings  *selection.Bindings[tail]
 	// instanceTails has the tail of each of the readIDs of each instance.
 	instanceTails [][]*tail
+	// isOutdated marks each instance that lacks a status stream that has appeared. needsPlan is then notified, as after the deletion of a stream.
+	isOutdated []bool
+	needsPlan  task.Signal
 }
 
 // tail is the end of one stream.
@@ -37,24 +41,38 @@ type tail struct {
 	// readers has the indexes of the instances that read the stream, apart from writer, which is -1 unless one of them stores it.
 	readers []int
 	writer  int
+	// outdated has the instances that assume that the stream does not exist.
+	outdated []int
 }
 
-func newFeed(instances []*instance) *feed {
-	f := &feed{instances: instances, tails: map[series.StreamID]*tail{}, instanceTails: make([][]*tail, len(instances))}
+func newFeed(instances []*instance, needsPlan task.Signal) *feed {
+	f := &feed{
+		instances: instances, tails: map[series.StreamID]*tail{}, instanceTails: make([][]*tail, len(instances)),
+		isOutdated: make([]bool, len(instances)), needsPlan: needsPlan,
+	}
 	for index, planned := range instances {
 		for _, id := range planned.readIDs {
-			if f.tails[id] == nil {
-				f.ids, f.tails[id] = append(f.ids, id), &tail{writer: -1}
-			}
-			if f.instanceTails[index] = append(f.instanceTails[index], f.tails[id]); id == planned.output.ID {
-				f.tails[id].writer = index
+			read := f.addTail(id)
+			if f.instanceTails[index] = append(f.instanceTails[index], read); id == planned.output.ID {
+				read.writer = index
 			} else {
-				f.tails[id].readers = append(f.tails[id].readers, index)
+				read.readers = append(read.readers, index)
 			}
+		}
+		for _, id := range planned.absentStatusIDs {
+			absent := f.addTail(id)
+			absent.outdated = append(absent.outdated, index)
 		}
 	}
 	f.bindings = selection.NewBindings(f.tails)
 	return f
+}
+
+func (f *feed) addTail(id series.StreamID) *tail {
+	if f.tails[id] == nil {
+		f.ids, f.tails[id] = append(f.ids, id), &tail{writer: -1}
+	}
+	return f.tails[id]
 }
 
 // subscribe starts each tail after the points that the subscription may not deliver.
@@ -69,9 +87,19 @@ func (f *feed) subscribe(ctx context.Context, connection *client.Client, cursor 
 		return nil, err
 	}
 	for index, end := range ends {
-		f.tails[f.ids[index]].start = end
+		started := f.tails[f.ids[index]]
+		if started.start = end; end != series.MinTime {
+			f.markOutdated(started)
+		}
 	}
 	return subscription, nil
+}
+
+func (f *feed) markOutdated(written *tail) {
+	for _, index := range written.outdated {
+		f.isOutdated[index] = true
+		f.needsPlan.Notify()
+	}
 }
 
 // applyChanges calls mark for each instance whose result changes can affect, with the times of that result.
@@ -81,6 +109,9 @@ func (f *feed) applyChanges(changes []series.Change, mark func(index int, interv
 	for offset := range changes {
 		change, previous := &changes[offset], -1
 		intervals = listChangedIntervals(intervals[:0], change)
+		if change.Kind == series.StreamDeleted {
+			f.needsPlan.Notify()
+		}
 		markInstance := func(index int) {
 			if index >= 0 && index != previous {
 				for _, interval := range intervals {
@@ -96,7 +127,7 @@ func (f *feed) applyChanges(changes []series.Change, mark func(index int, interv
 			if change.Kind != series.PointsWritten {
 				changed.discardPoints()
 				markInstance(changed.writer)
-			} else if len(changed.readers) > 0 {
+			} else if f.markOutdated(changed); len(changed.readers) > 0 {
 				changed.addPoints(change, column)
 			}
 			for _, index := range changed.readers {

@@ -22,6 +22,8 @@ type instance struct {
 	inputIDs, statusIDs []series.StreamID
 	// readIDs has the streams that an evaluation needs: those, and the output of a derived stream.
 	readIDs []series.StreamID
+	// absentStatusIDs has the usual status stream of each input of an alarm, if it does not exist yet.
+	absentStatusIDs []series.StreamID
 	// definition changes with the rule's expression, tolerance and start, and fingerprint also with the streams and their relevant tags.
 	definition, fingerprint uint64
 }

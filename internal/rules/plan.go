@@ -232,14 +232,19 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 		if writer := p.writers[id]; writer != nil && planned.rule.isAlarm() {
 			planned.statusIDs = p.appendUpstreamStatuses(planned.statusIDs, writer)
 		}
+		input := p.catalog.streams[id]
+		statusID := p.connection.ResolveName(selection.GetDevicePrefix(*input) + "status").ID
+		if status, wasSearched := p.catalog.streams[statusID]; planned.rule.isAlarm() && wasSearched && status == nil && input.Tags["status_stream"] == "" {
+			planned.absentStatusIDs = append(planned.absentStatusIDs, statusID)
+		}
 		for _, key := range relevantTags {
-			fmt.Fprintln(digest, p.catalog.streams[id].Tags[key])
+			fmt.Fprintln(digest, input.Tags[key])
 		}
 	}
 	if planned.readIDs = slices.Concat(planned.inputIDs, planned.statusIDs); !planned.rule.isAlarm() {
 		planned.readIDs = append(planned.readIDs, planned.output.ID)
 	}
-	for _, id := range planned.readIDs {
+	for _, id := range slices.Concat(planned.readIDs, planned.absentStatusIDs) {
 		_, _ = digest.Write(id[:]) // It cannot fail.
 	}
 	planned.fingerprint = digest.Sum64()

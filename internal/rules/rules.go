@@ -22,7 +22,7 @@ import (
 
 const (
 	// The rules are planned again after planInterval, because new streams and changed tags cause no event.
-	// After the deletion of a stream, and while there is no instance, that is minPlanInterval.
+	// After a signal of needsPlan, and while there is no instance, that is minPlanInterval.
 	planInterval       = time.Minute
 	minPlanInterval    = 5 * time.Second
 	checkpointInterval = 5 * time.Second
@@ -39,13 +39,13 @@ type Engine struct {
 	logger     *slog.Logger
 	firstPlan  *plan
 
-	hasDeletedStream task.Signal
-	failureLogs      sync.Map // From message to *rate.Sometimes.
+	needsPlan   task.Signal
+	failureLogs sync.Map // From message to *rate.Sometimes.
 }
 
 // New plans rules, which are a result of LoadRules. It changes nothing. Only Run needs state.
 func New(ctx context.Context, connection *client.Client, rules []Rule, state *State, logger *slog.Logger) (_ *Engine, err error) {
-	e := &Engine{connection: connection, rules: rules, state: state, logger: logger, hasDeletedStream: task.NewSignal()}
+	e := &Engine{connection: connection, rules: rules, state: state, logger: logger, needsPlan: task.NewSignal()}
 	e.firstPlan, err = buildPlan(ctx, connection, rules)
 	return e, err
 }
@@ -84,7 +84,7 @@ func (e *Engine) waitForOtherPlan(ctx context.Context, current *plan) *plan {
 	for task.System.Sleep(ctx, minPlanInterval) {
 		if len(current.instances) > 0 {
 			waitContext, cancel := context.WithTimeout(ctx, planInterval-minPlanInterval)
-			task.System.Wait(waitContext, e.hasDeletedStream)
+			task.System.Wait(waitContext, e.needsPlan)
 			cancel()
 		}
 		next, err := buildPlan(ctx, e.connection, e.rules)
@@ -115,14 +115,11 @@ func (e *Engine) reportFailure(ctx context.Context, message string, err error) {
 }
 
 // consumeChanges passes each batch of subscription to apply, and returns the error that ends it.
-func (e *Engine) consumeChanges(ctx context.Context, subscription *client.Subscription, apply func(series.ChangeBatch)) error {
+func consumeChanges(ctx context.Context, subscription *client.Subscription, apply func(series.ChangeBatch)) error {
 	for {
 		batch, err := subscription.Next(ctx)
 		if err != nil {
 			return err
-		}
-		if slices.ContainsFunc(batch.Changes, func(change series.Change) bool { return change.Kind == series.StreamDeleted }) {
-			e.hasDeletedStream.Notify()
 		}
 		apply(batch)
 	}

@@ -127,7 +127,7 @@ func TestIntervalSetCoversWhatWasAdded(t *testing.T) {
 func TestTailEqualsStoredPoints(t *testing.T) {
 	const period = int64(100 * time.Millisecond)
 	random, stream := rand.New(rand.NewPCG(3, 4)), series.Named("a")
-	f := newFeed([]*instance{{rule: &Rule{}, readIDs: []series.StreamID{stream.ID}}})
+	f := newFeed([]*instance{{rule: &Rule{}, readIDs: []series.StreamID{stream.ID}}}, nil)
 	stored, cachedCount := map[int64]float64{}, 0
 	for step := range int64(5000) {
 		timestamp, value := (step-random.Int64N(40)*int64(random.IntN(10)/9))*period, float64(random.IntN(2))

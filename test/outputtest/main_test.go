@@ -16,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
@@ -27,9 +28,9 @@ const (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// TestOutputs shares one cluster among its subtests.
+// TestOutputs shares one cluster among its subtests. The commands publish and rules have tokens with prefixes, and only the documented scopes.
 func TestOutputs(t *testing.T) {
-	f := startFixture(t, localcluster.Config{NodeCount: 3})
+	f := startFixture(t, localcluster.Config{NodeCount: 3, Secure: true})
 	t.Run("replay", f.testReplay)
 	t.Run("derived", f.testDerivedStreams)
 	t.Run("alarms", f.testAlarms)
@@ -41,12 +42,39 @@ type fixture struct {
 	cluster    *clustertest.Cluster
 	connection *client.Client
 	writer     *client.Writer
+	// credentialFlags has the flags of each command for a secure cluster.
+	credentialFlags map[string][]string
 }
 
 func startFixture(t testing.TB, config localcluster.Config) *fixture {
 	cluster := clustertest.Start(t, config)
-	connection := cluster.ConnectClient(t.Context())
-	return &fixture{cluster, connection, connection.NewWriter(client.WriterOptions{})}
+	f, options := &fixture{cluster: cluster, credentialFlags: map[string][]string{}}, client.Options{}
+	if config.Secure {
+		options = client.Options{TLS: cluster.Credentials().Identity.NewAnonymousConfig(), Token: cluster.Credentials().AdminToken}
+		f.createTokens(t)
+	}
+	var err error
+	f.connection, err = client.Connect(t.Context(), cluster.URL(), options)
+	require.NoError(t, err)
+	t.Cleanup(f.connection.Close)
+	f.writer = f.connection.NewWriter(client.WriterOptions{})
+	return f
+}
+
+func (f *fixture) createTokens(t testing.TB) {
+	listFlags := func(token string) []string {
+		return []string{"--tls-ca", filepath.Join(f.cluster.Credentials().Identity.Directory, security.AuthorityFileName), "--token", strings.TrimSpace(token)}
+	}
+	adminFlags := listFlags(f.cluster.Credentials().AdminToken)
+	f.credentialFlags["import"], f.credentialFlags["collect"] = adminFlags, adminFlags
+	for command, grants := range map[string]string{
+		"publish": "--scope read --prefix recorded --prefix live",
+		"rules":   "--scope read,write,delete --prefix derived --prefix alarm --prefix alarms --prefix refused",
+	} {
+		token, err := f.cluster.RunCommand(t.Context(), slices.Concat([]string{"token", "create", command, "--url", f.cluster.URL()}, strings.Fields(grants), adminFlags)...)
+		require.NoError(t, err)
+		f.credentialFlags[command] = listFlags(token)
+	}
 }
 
 // process is a running command of phasordb.
@@ -66,7 +94,7 @@ func (f *fixture) startCommand(t testing.TB, arguments ...string) *process {
 }
 
 func (f *fixture) startWithPrefix(t testing.TB, prefix, arguments []string) *process {
-	line := slices.Concat(prefix, []string{clustertest.Binary(t)}, arguments, []string{"--url", f.cluster.URL()})
+	line := slices.Concat(prefix, []string{clustertest.Binary(t)}, arguments, f.credentialFlags[arguments[0]], []string{"--url", f.cluster.URL()})
 	p := &process{exec.Command(line[0], line[1:]...), filepath.Join(t.TempDir(), "log")}
 	log, err := os.Create(p.logPath)
 	require.NoError(t, err)

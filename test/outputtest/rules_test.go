@@ -275,6 +275,7 @@ func (f *fixture) testAlarms(t *testing.T) {
 	frequency, status := newStream("alarm/pmu/frequency", "unit", "Hz"), newStream("alarm/pmu/status")
 	f.writePoints(t, frequency, []int64{1}, 60)
 	f.writePoints(t, status, []int64{1}, 0)
+	f.writePoints(t, newStream("alarm/new/frequency", "unit", "Hz"), []int64{1}, 60)
 	low, chained := startWebhook(t), startWebhook(t)
 	path := writeFile(t, fmt.Sprintf(alarmRules, low.URL, chained.URL))
 	rules := f.startCommand(t, "rules", path)
@@ -292,8 +293,14 @@ func (f *fixture) testAlarms(t *testing.T) {
 		f.writePoints(t, status, writeValues(values...), make([]float64, len(values))...)
 	}
 
+	t.Log("filler of a device whose status stream is newer than the plan")
+	times := []int64{time.Now().UnixNano(), time.Now().Add(3 * time.Millisecond).UnixNano()}
+	f.writePoints(t, newStream("alarm/new/status"), times, 0x8000, 0x8000)
+	time.Sleep(time.Second) // Streams have no order among them.
+	f.writePoints(t, newStream("alarm/new/frequency"), times, 0, 0)
+
 	t.Log("filler whose status words arrive only after the derived stream has stored it")
-	times := writeValues(0, 0, 0, 0)
+	times = writeValues(0, 0, 0, 0)
 	require.Eventually(t, func() bool {
 		points, err := f.connection.Raw(t.Context(), series.IDFromName("alarm/deviation"), series.AllTime)
 		return err == nil && len(points.Times) == 1+len(times)
