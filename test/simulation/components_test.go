@@ -24,6 +24,7 @@ const modulePrefix = "github.com/phasordb/phasordb/"
 // because the simulation replaces their concurrent parts, or does not call those.
 var exemptPackageNames = []string{
 	"task", "transport", "presence", "tree", "treeload", "treeread", "treewalk", "blobio", "workgroup", "admission", "vfs", "pb", "pbconnect",
+	"security", // The simulation uses its callers, prefixes and tokens, but none of its files or certificates.
 }
 
 // forbiddenObjects matches the package name and the name of whatever has a clock, goroutines or randomness of its own.
