@@ -196,3 +196,16 @@ func FuzzBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestTimePrefixIdentifiesTheTimes(t *testing.T) {
+	times := []int64{10, 20, 30, 45, 50}
+	prefix, err := VisitTimesWithPrefix(Append(nil, times, []float64{1, 2, 3, 4, 5}), func([]int64) {})
+	otherValues := []float64{0.1, 0.25, 7, 7, 9}
+	if err != nil || !HasTimePrefix(Append(nil, times, otherValues), prefix) {
+		t.Errorf("a block with the same times lacks the prefix, with error %v", err)
+	}
+	times[2]++
+	if HasTimePrefix(Append(nil, times, otherValues), prefix) {
+		t.Error("a block with another time has the prefix")
+	}
+}

@@ -108,8 +108,10 @@ func (b *Buffer) appendNext(times []int64, values []float64) int {
 	return count
 }
 
+// getFirstTailLimit has few values, so that many streams of a device have chunks with the same times, and share the work on those.
 func (b *Buffer) getFirstTailLimit() uint16 {
-	return ChunkPoints - uint16(b.scaleJitter(ChunkPoints/2))
+	const limitCount = 4
+	return ChunkPoints - uint16(b.scaleJitter(limitCount))*(ChunkPoints/2/limitCount)
 }
 
 // prepareTail makes room for one point. If it must allocate, it provides for pointCount usual ones.

@@ -142,14 +142,16 @@ func TestParseDeltaRejectsEveryCorruptOrMissingByte(t *testing.T) {
 
 func TestStreamsWithEqualFramesCompressAtDifferentCountsAfterEachTake(t *testing.T) {
 	const streamCount = 100
-	limits := map[uint16]bool{}
+	streamCounts := map[uint16]int{}
 	for index := range byte(streamCount) {
 		buffer := NewBuffer(series.StreamID{15: index})
 		buffer.Take()
 		buffer.AppendPoint(1, 1)
-		limits[buffer.tailLimit] = true
+		streamCounts[buffer.tailLimit]++
 	}
-	if len(limits) < streamCount/2 {
-		t.Errorf("%d streams have %d distinct limits, expected at least half as many", streamCount, len(limits))
+	for limit, count := range streamCounts {
+		if count < streamCount/8 || count > streamCount/3 {
+			t.Errorf("%d of %d streams have the limit %d, expected about a quarter", count, streamCount, limit)
+		}
 	}
 }

@@ -77,6 +77,7 @@ type uploader struct {
 	uploadTokens chan struct{}
 	failureCount atomic.Int32 // Since the last successful upload.
 	freeBuffers  chan []byte
+	digests      digestCache
 	// announce writes empty hints before the first object, so that the garbage
 	// collector finds the objects of a flush that never finishes.
 	announce sync.Once
