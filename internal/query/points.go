@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/query/quantity"
@@ -80,9 +81,10 @@ func (e *Executor) scanPoints(ctx context.Context, data dataset) Result[series.P
 		result.Parts = e.getPointReader(data.plan).ScanRaw(ctx, data.listInputIDs(), data.interval)
 		return result
 	}
-	result.Parts = appendWarnings(e, data, quantity.ConcatenateScans(len(data.quantities), func(index int) iter.Seq2[series.Points, error] {
-		return data.reader.ScanPoints(ctx, data.quantities[index], data.interval)
-	}))
+	preload := func(ctx context.Context, ids []series.StreamID, interval series.Interval) (quantity.Source, error) {
+		return e.Reader.WithArithmeticMeans().Preload(ctx, ids, interval)
+	}
+	result.Parts = appendWarnings(e, data, data.reader.ScanManyPoints(ctx, preload, data.quantities, data.interval))
 	return result
 }
 
@@ -95,9 +97,39 @@ func (e *Executor) ScanBatches(ctx context.Context, plan *Plan) (result Result[s
 	if data.quantities == nil { // The scan starts now, so that it overlaps the count of the flagged samples.
 		result = Result[series.Batch]{data.streams, e.getPointReader(plan).ScanBatches(ctx, data.listInputIDs(), data.interval), ctx}
 	} else {
-		result = CollectBatches(ConvertParts(e.scanPoints(ctx, data), series.Points.ToRows))
+		result = e.scanQuantityBatches(ctx, data)
 	}
 	return result, e.reportIncludedFlags(ctx, data)
+}
+
+// scanQuantityBatches reads the streams that lose no sample as stored ones, without their status words. That needs
+// a snapshot, because a late write could otherwise add flagged samples after their count.
+func (e *Executor) scanQuantityBatches(ctx context.Context, data dataset) Result[series.Batch] {
+	var computedIndexes, storedIndexes []int
+	for index, selected := range data.quantities {
+		if data.plan.AllowsAnyOrder && e.Reader.Snapshot.ID != 0 && data.reader.KeepsStoredPoints(selected, data.excluded, data.interval) {
+			storedIndexes = append(storedIndexes, index)
+		} else {
+			computedIndexes = append(computedIndexes, index)
+		}
+	}
+	streams, storedIDs := reorder(data.streams, slices.Concat(storedIndexes, computedIndexes)), series.ListIDs(reorder(data.streams, storedIndexes))
+	data.quantities = reorder(data.quantities, computedIndexes)
+	return Result[series.Batch]{streams, func(yield func(series.Batch, error) bool) {
+		for batch, err := range e.Reader.ScanBatches(ctx, storedIDs, data.interval) {
+			if !yield(batch, err) || err != nil {
+				return
+			}
+		}
+		for batch, err := range CollectBatches(ConvertParts(e.scanPoints(ctx, data), series.Points.ToRows)).Parts {
+			for index := range batch.Segments {
+				batch.Segments[index].StreamIndex += len(storedIDs)
+			}
+			if !yield(batch, err) {
+				return
+			}
+		}
+	}, ctx}
 }
 
 // CollectBatches copies the parts of result, which have no absent cell, into batches.

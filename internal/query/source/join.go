@@ -29,8 +29,16 @@ const (
 // only that of the columns. The rows are valid until the next iteration. If the
 // result is incomplete, the last element is an error.
 func (r Reader) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
+	return r.join(ctx, ids, interval, tolerance, func(*joiner) {})
+}
+
+func (r Reader) join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration, prepare func(*joiner),
+) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
 		j, err := r.newJoiner(ids, interval, tolerance)
+		if err == nil {
+			prepare(j)
+		}
 		for err == nil {
 			err = admission.Run(ctx, 1, func(ctx context.Context, _ int) error { return j.readRows(ctx) })
 			if err == nil && (len(j.rows.Times) == 0 || !yield(j.rows, nil)) {
@@ -58,6 +66,8 @@ type joiner struct {
 	// lookahead is the number of points of each stream that must be known beyond a row.
 	lookahead int
 	rows      series.Rows
+	// maxRoundBytes, if not 0, lets each round double the bytes that the join has received, up to that size.
+	maxRoundBytes int
 }
 
 func (r Reader) newJoiner(ids []series.StreamID, interval series.Interval, tolerance time.Duration) (*joiner, error) {
@@ -147,12 +157,14 @@ func (j *joiner) refill(ctx context.Context, input *joinInput) (err error) {
 // fetchRound fetches a page for every stream that has none in reserve.
 func (j *joiner) fetchRound(ctx context.Context) error {
 	var selected []*cursor
+	receivedBytes := 0
 	for _, input := range j.inputs {
+		receivedBytes += input.receivedBytes
 		if len(input.pages) == 0 && input.remainder != nil {
 			selected = append(selected, input.cursor)
 		}
 	}
 	admission.Release(ctx)
-	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/len(j.inputs), minJoinPageBytes)
+	pageBytes := max(max(budget.ScaleBatch(ctx, roundBytes), min(receivedBytes, j.maxRoundBytes))/len(j.inputs), minJoinPageBytes)
 	return j.reader.fetchPages(ctx, rawQuery, selected, pageBytes)
 }

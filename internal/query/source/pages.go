@@ -1,8 +1,10 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
@@ -46,6 +48,13 @@ func newCursors(ids []series.StreamID, interval series.Interval) []*cursor {
 		cursors[index] = &elements[index]
 	}
 	return cursors
+}
+
+func (c *cursor) addPage(page *pb.Page) {
+	c.pages, c.remainder, c.isStarted = append(c.pages, page), page.Remainder, true
+	sizeBytes := page.SizeVT()
+	c.bufferedBytes += sizeBytes
+	c.receivedBytes += sizeBytes
 }
 
 func (c *cursor) popPage() *pb.Page {
@@ -108,10 +117,7 @@ func (r Reader) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest,
 			if current.isStarted {
 				page.Warnings = nil // Those of the first page cover the whole interval.
 			}
-			current.pages, current.remainder, current.isStarted = append(current.pages, page), page.Remainder, true
-			sizeBytes := page.SizeVT()
-			current.bufferedBytes += sizeBytes
-			current.receivedBytes += sizeBytes
+			current.addPage(page)
 		}
 		return nil
 	}
@@ -192,6 +198,12 @@ func (r Reader) ScanPages(ctx context.Context, query *pb.QueryRequest, ids []ser
 // fetchSharedRound returns cursors for the first of ids. They have their first pages if they are many, and may be short.
 func (r Reader) fetchSharedRound(ctx context.Context, query *pb.QueryRequest, ids []series.StreamID, interval series.Interval, streamBytes int,
 ) ([]*cursor, error) {
+	rangeCount := r.RangeCount()
+	if slices.IsSortedFunc(ids, func(a, b series.StreamID) int {
+		return cmp.Compare(series.RangeOf(a, rangeCount), series.RangeOf(b, rangeCount))
+	}) {
+		return newCursors(ids, interval), nil // Each group has whole ranges.
+	}
 	cursors := newCursors(ids[:min(len(ids), budget.ScaleBatch(ctx, maxSharedStreamCount))], interval)
 	if len(cursors) <= maxGroupStreamCount || streamBytes > minPageBytes {
 		return cursors, nil
@@ -206,7 +218,7 @@ func (r Reader) startGroup(ctx context.Context, query *pb.QueryRequest, unstarte
 	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/count, minPageBytes)
 	group := startedGroup{cursors: unstarted[:count], expectedBytes: count * pageBytes}
 	if streamBytes > 0 {
-		group.expectedBytes = count * min(streamBytes, pageBytes)
+		group.expectedBytes = count * min(streamBytes/2+1, pageBytes)
 	}
 	group.rounds = task.Prefetch(ctx, r.scheduler, func(yield func([]pagePart, error) bool) {
 		cursors, selected := group.cursors, group.cursors

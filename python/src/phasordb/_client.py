@@ -163,8 +163,7 @@ class Client:
 
     def query_arrow(self, query: ArrowQuery, /, **parameters: object) -> pa.Table:
         """Return the result of a query as a table, in which an absent value is null."""
-        body = self._transport.send_request("POST", f"/v1/{query}", encode_form({**parameters, "format": "arrow"}))
-        return pa.ipc.open_stream(body).read_all()
+        return self._transport.fetch_table(f"/v1/{query}", encode_form({**parameters, "format": "arrow"}))
 
     def read_frame(self, **parameters: Unpack[PointQuery]) -> pd.DataFrame:
         """Return one column for each stream or quantity, joined on UTC time. An absent value is NaN."""
@@ -247,7 +246,7 @@ class Client:
     def read_partition(self, partition: Partition) -> pa.Table:
         """Return the rows of a partition. Any client of the cluster can read it, in any process."""
         path, _, form = partition["path"].partition("?")
-        return pa.ipc.open_stream(self._transport.send_request("POST", path, form.encode())).read_all()
+        return self._transport.fetch_table(path, form.encode())
 
     def delete_scan(self, scan: Scan) -> None:
         """Release the snapshot that `scan` has created, before it expires."""

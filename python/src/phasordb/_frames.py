@@ -1,14 +1,19 @@
 """The conversion of replies to DataFrames."""
 
+from concurrent import futures
 from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 
 TIME_TYPE = "datetime64[ns, UTC]"
 ID_SUFFIX_LENGTH = 37  # "@" and a UUID.
+# The kernel clears the new pages of a large frame, which takes as long as filling them.
+BYTES_PER_THREAD = 16 << 20
+MAX_THREAD_COUNT = 8
 
 Times = npt.NDArray[np.int64]
 
@@ -32,6 +37,13 @@ def get_sort_key(name: str) -> tuple[str, str]:
     if name[-ID_SUFFIX_LENGTH:].startswith("@") and len(name) > ID_SUFFIX_LENGTH:
         return name[:-ID_SUFFIX_LENGTH], name[-ID_SUFFIX_LENGTH:]
     return name, ""
+
+
+def sort_names(names: pa.Array) -> pa.Array:
+    """Return `names` in the order of a list of streams."""
+    if pc.any(pc.match_substring(names, "@")).as_py():
+        return pa.array(sorted(names.to_pylist(), key=get_sort_key), pa.string())
+    return names.sort()
 
 
 def list_blocks(table: pa.Table) -> list[tuple[int, Times, npt.NDArray[np.float64]]]:
@@ -65,25 +77,26 @@ def join_arrays(table: pa.Table, names: list[str] | None) -> pd.DataFrame:
 
     The columns have the order of `names`, or else that of a list of streams.
     """
-    row_names: list[str] = table["name"].to_pylist()
-    if names is None:
-        names = sorted(set(row_names))
-        if any("@" in name for name in names):
-            names.sort(key=get_sort_key)
-    columns = pd.Index(names)
-    column_indexes = columns.get_indexer(pd.Index(row_names))
+    columns = sort_names(table["name"].unique()) if names is None else pa.array(names, pa.string())
+    column_indexes = pc.index_in(table["name"], columns).to_numpy()
     blocks = list_blocks(table)
     times = merge_times([block_times for _, block_times, _ in blocks])
-    values = np.empty((len(names), len(times)))
-    is_complete = np.zeros(len(names), dtype=bool)
+    values = np.empty((len(columns), len(times)))
+    is_complete = np.zeros(len(columns), dtype=bool)
     for start, block_times, matrix in blocks:
         is_complete[column_indexes[start : start + len(matrix)]] = len(block_times) == len(times)
     values[~is_complete] = np.nan
-    for start, block_times, matrix in blocks:
-        indexes = column_indexes[start : start + len(matrix)]
-        if len(block_times) == len(times):
-            values[indexes] = matrix
-        else:
-            values[np.ix_(indexes, np.searchsorted(times, block_times))] = matrix
+
+    def copy_blocks(first_index: int) -> None:
+        for start, block_times, matrix in blocks[first_index::thread_count]:
+            indexes = column_indexes[start : start + len(matrix)]
+            if len(block_times) == len(times):
+                values[indexes] = matrix
+            else:
+                values[np.ix_(indexes, np.searchsorted(times, block_times))] = matrix
+
+    thread_count = min(1 + values.nbytes // BYTES_PER_THREAD, pa.cpu_count(), MAX_THREAD_COUNT)
+    with futures.ThreadPoolExecutor(thread_count) as pool:
+        list(pool.map(copy_blocks, range(thread_count)))
     index = pd.DatetimeIndex(times.view("datetime64[ns]"), name="time").tz_localize("UTC")
-    return pd.DataFrame(values.T, index=index, columns=columns, copy=False)
+    return pd.DataFrame(values.T, index=index, columns=pd.Index(columns.to_pandas()), copy=False)

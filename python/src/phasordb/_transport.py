@@ -17,6 +17,9 @@ from http import HTTPStatus
 from os import PathLike
 from typing import TypeVar
 
+import numpy as np
+import pyarrow as pa
+
 from ._attempts import ATTEMPT_HEADER, MAX_LEAD_NANOSECONDS, OLD_NODE_REFUSAL, TIME_HEADER, ProducerPool
 from ._errors import PhasorDBError, is_interrupted_upload, is_timeout, parse_error, translate_network_errors
 
@@ -27,6 +30,9 @@ ARROW_END_MARKER = b"\xff\xff\xff\xff\0\0\0\0"
 ABORT_PREFIX = b"\nERROR: the result is incomplete: "
 CHUNK_SIZE_PATTERN = re.compile(rb"([0-9a-fA-F]+)[ \t]*(?:;.*)?\r?\n")
 MAX_READ_BYTES = 1 << 16
+INITIAL_BODY_BYTES = 16 << 10
+# A body grows eightfold up to this size, and then doubles.
+MAX_SPARE_BYTES = 512 << 20
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
 # While a reply is outstanding, the node is probed at this interval. If it ignores a probe, the next node is used.
@@ -43,44 +49,69 @@ RETRYABLE_STATUSES = {
 Result = TypeVar("Result")
 
 
-def read_body(reply: http.client.HTTPResponse) -> bytes:
+class BodyBuffer:
+    """The bytes of a reply. A large one is received into huge pages, which NumPy requests, and is rarely copied."""
+
+    def __init__(self) -> None:
+        self._memory = np.empty(INITIAL_BODY_BYTES, np.uint8)
+        self._size_bytes = 0
+
+    def get_bytes(self) -> memoryview:
+        return self._memory[: self._size_bytes].data.toreadonly()
+
+    def receive(self, source: io.BufferedIOBase, size_bytes: int) -> None:
+        """Append the next `size_bytes` of `source`, or fewer at its end."""
+        end = self._size_bytes + size_bytes
+        while self._size_bytes < end:
+            if self._size_bytes == len(self._memory):  # Pages that stay untouched take no memory.
+                grown = np.empty(max(min(8 * self._size_bytes, MAX_SPARE_BYTES), 2 * self._size_bytes), np.uint8)
+                grown[: self._size_bytes] = self._memory
+                self._memory = grown
+            if not (count := source.readinto(self._memory[self._size_bytes : end].data)):
+                return
+            self._size_bytes += count
+
+
+def parse_abort(body: memoryview) -> PhasorDBError | None:
+    """Return the error that the server has appended to `body`."""
+    return parse_error(bytes(body[-MAX_READ_BYTES:]).rpartition(ABORT_PREFIX)[2])
+
+
+def read_body(reply: http.client.HTTPResponse) -> memoryview:
     """Return the body of `reply`. A proxy can end an incomplete one normally, and pyarrow would accept that."""
     body = receive_body(reply)
-    if reply.headers.get_content_type() == ARROW_TYPE and not body.endswith(ARROW_END_MARKER):
-        raise parse_error(body.rpartition(ABORT_PREFIX)[2]) or http.client.IncompleteRead(body)
+    if reply.headers.get_content_type() == ARROW_TYPE and body[-len(ARROW_END_MARKER) :] != ARROW_END_MARKER:
+        raise parse_abort(body) or http.client.IncompleteRead(b"")
     return body
 
 
-def receive_body(reply: http.client.HTTPResponse) -> bytes:
+def receive_body(reply: http.client.HTTPResponse) -> memoryview:
     """Return the body of `reply`, or raise the error for which the server aborted it.
 
     Warnings in its trailers replace those in `reply.headers`.
     """
     if not reply.chunked:
-        return reply.read()
-    body = io.BytesIO()
+        return memoryview(reply.read())
+    body = BodyBuffer()
     try:
         copy_chunks(reply, body)
     except http.client.IncompleteRead as error:
-        _, _, document = body.getvalue().rpartition(ABORT_PREFIX)
-        raise parse_error(document) or error from None
+        raise parse_abort(body.get_bytes()) or error from None
     trailers = http.client.parse_headers(reply.fp)
     if "Phasordb-Warning-Count" in trailers:
         for name in ("Phasordb-Warning", "Phasordb-Warning-Count"):
             del reply.headers[name]
             for value in trailers.get_all(name, []):
                 reply.headers[name] = value
-    return body.getvalue()
+    return body.get_bytes()
 
 
-def copy_chunks(reply: http.client.HTTPResponse, body: io.BytesIO) -> None:
+def copy_chunks(reply: http.client.HTTPResponse, body: BodyBuffer) -> None:
     """Read a chunked body up to its trailers, which `reply.read` would discard."""
     while match := CHUNK_SIZE_PATTERN.fullmatch(reply.fp.readline(MAX_READ_BYTES)):
-        remaining_bytes = int(match[1], 16)
-        if remaining_bytes == 0:
+        if (size_bytes := int(match[1], 16)) == 0:
             return
-        while part := reply.fp.read(min(remaining_bytes, MAX_READ_BYTES)):
-            remaining_bytes -= body.write(part)
+        body.receive(reply.fp, size_bytes)
         if reply.fp.read(2) != b"\r\n":
             break
     raise http.client.IncompleteRead(b"")
@@ -236,7 +267,7 @@ class Transport:
                     if cluster_time := reply.headers[TIME_HEADER]:
                         self._clock_offset = int(cluster_time) - time.time_ns()
                         is_clock_confirmed = True
-                    return read_body(require_success(reply))
+                    return bytes(read_body(require_success(reply)))
             except PhasorDBError as error:
                 may_be_stored |= error.may_be_stored
                 if OLD_NODE_REFUSAL in error.message:
@@ -270,8 +301,16 @@ class Transport:
         is_idempotent: bool = True,
     ) -> bytes:
         """Return the complete body of a successful reply."""
+        return bytes(self._fetch_body(method, path, body, content_type, is_idempotent))
 
-        def read_reply(url: str) -> bytes:
+    def fetch_table(self, path: str, form: bytes) -> pa.Table:
+        """Return the result of a query whose format is arrow."""
+        return pa.ipc.open_stream(pa.py_buffer(self._fetch_body("POST", path, form, FORM_TYPE, True))).read_all()
+
+    def _fetch_body(
+        self, method: str, path: str, body: bytes | None, content_type: str, is_idempotent: bool
+    ) -> memoryview:
+        def read_reply(url: str) -> memoryview:
             with self.open_reply(method, url + path, body, content_type) as reply:
                 content = read_body(reply)
                 report_warnings(reply)
