@@ -23,9 +23,13 @@ const (
 
 // NewColumnChunk returns an uncompressed copy of points.
 func NewColumnChunk(points series.Points) *Chunk {
-	times, _ := binary.Append(nil, binary.LittleEndian, points.Times) // It fails only for other types.
-	values, _ := binary.Append(nil, binary.LittleEndian, points.Values)
-	return &Chunk{Count: uint32(len(points.Times)), Times: times, Values: values}
+	sizeBytes := 8 * len(points.Times)
+	columns := make([]byte, 2*sizeBytes)
+	for index, time := range points.Times {
+		binary.LittleEndian.PutUint64(columns[8*index:], uint64(time))
+		binary.LittleEndian.PutUint64(columns[sizeBytes+8*index:], math.Float64bits(points.Values[index]))
+	}
+	return &Chunk{Count: uint32(len(points.Times)), Times: columns[:sizeBytes:sizeBytes], Values: columns[sizeBytes:]}
 }
 
 // CopyColumns fills points, which has Count elements. It reports false if the

@@ -1,9 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"iter"
-	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
@@ -170,23 +170,17 @@ func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {
 	return nil
 }
 
-var blockBuffers = sync.Pool{New: func() any { return new(series.Points) }}
-
 // decodeBlock fills destination, which has chunk.Count points.
 func decodeBlock(chunk *pb.Chunk, destination series.Points) (err error) {
-	decoded, blockCount := &series.Points{Times: destination.Times, Values: destination.Values}, int(chunk.Count)
+	var count int
 	if chunk.BlockCount > 0 {
-		decoded, blockCount = blockBuffers.Get().(*series.Points), int(chunk.BlockCount)
-		defer blockBuffers.Put(decoded)
+		count, err = codec.DecodePart(chunk.Block, int(chunk.SkipCount), destination.Times, destination.Values)
+	} else {
+		destination.Times, _, err = codec.Decode(chunk.Block, destination.Times[:0], destination.Values[:0])
+		count = len(destination.Times)
 	}
-	decoded.Times, decoded.Values, err = codec.Decode(chunk.Block, decoded.Times[:0], decoded.Values[:0])
-	if err != nil || len(decoded.Times) != blockCount || int(chunk.SkipCount)+int(chunk.Count) > blockCount {
-		return series.Errorf(series.CodeDataLoss, "block of %d points decoded to %d, for skip_count=%d count=%d: %v",
-			blockCount, len(decoded.Times), chunk.SkipCount, chunk.Count, err)
-	}
-	if chunk.BlockCount > 0 {
-		copy(destination.Times, decoded.Times[chunk.SkipCount:])
-		copy(destination.Values, decoded.Values[chunk.SkipCount:])
+	if expected := int(cmp.Or(chunk.BlockCount, chunk.Count)); err != nil || count != expected {
+		return series.Errorf(series.CodeDataLoss, "block of %d points decoded to %d: %v", expected, count, err)
 	}
 	return nil
 }

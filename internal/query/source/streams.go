@@ -90,6 +90,7 @@ func (r Reader) ListStreams(ctx context.Context, filter series.StreamFilter, lim
 	}
 	after := series.Stream{ID: filter.After.ID, Name: filter.After.BaseName()}
 	var mutex sync.Mutex
+	var lists [][]series.Stream
 	search, span := options.Search, *cmp.Or(options.Ranges, &RangeSpan{End: r.RangeCount()})
 	call := Call{MaxItemCount: r.getMaxItemCount()}
 	hasNeighbor := make([]bool, r.RangeCount())
@@ -129,16 +130,39 @@ func (r Reader) ListStreams(ctx context.Context, filter series.StreamFilter, lim
 		if !response.SupportsComparisons && options.ObserveOldNode != nil {
 			options.ObserveOldNode()
 		}
-		streams = append(streams, listed...)
-		if matchCount += int(response.MatchCount); limit > 0 && len(streams) > 4*limit {
-			streams = series.SortStreams(streams, limit)
+		// Merging lists of similar lengths takes a few comparisons for each stream, and bounds the memory.
+		for ; len(lists) > 0 && len(lists[len(lists)-1]) < 2*len(listed); lists = lists[:len(lists)-1] {
+			listed = mergeStreams(lists[len(lists)-1], listed, limit)
 		}
+		lists, matchCount = append(lists, listed), matchCount+int(response.MatchCount)
 		return nil
 	}
 	if err := r.CallOwners(ctx, call); err != nil {
 		return nil, 0, err
 	}
-	return series.SortStreams(streams, limit), matchCount, nil
+	for _, listed := range slices.Backward(lists) {
+		if len(listed) > 0 {
+			streams = mergeStreams(listed, streams, limit)
+		}
+	}
+	return streams, matchCount, nil
+}
+
+// mergeStreams is series.SortStreams for two sorted lists.
+func mergeStreams(left, right []series.Stream, limit int) []series.Stream {
+	count := min(len(left)+len(right), cmp.Or(limit, math.MaxInt))
+	if len(right) == 0 {
+		return left[:count]
+	}
+	merged := make([]series.Stream, count)
+	for index := range merged {
+		if len(left) == 0 || len(right) > 0 && series.CompareStreams(right[0], left[0]) < 0 {
+			merged[index], right = right[0], right[1:]
+		} else {
+			merged[index], left = left[0], left[1:]
+		}
+	}
+	return merged
 }
 
 // ErrOutdatedServers refuses a query whose answer a node before release 0.4.0 would get wrong.

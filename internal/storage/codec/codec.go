@@ -39,6 +39,8 @@ type workspace struct {
 	// block is the encoder's output or the decoder's padded input.
 	block      []byte
 	timeColumn timeColumn
+	// part has the values of DecodePart.
+	part []float64
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -82,6 +84,31 @@ func Decode(block []byte, times []int64, values []float64) ([]int64, []float64, 
 		return times, values, input.err
 	}
 	return times[:len(times)+count], values[:len(values)+count], nil
+}
+
+// DecodePart fills times and values, which have equal lengths, with the points of block that follow its first skipCount.
+// It can stop before the end of block, and so need not notice damage there. It returns the number of all points.
+func DecodePart(block []byte, skipCount int, times []int64, values []float64) (pointCount int, _ error) {
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	input, header, count := work.openBlock(block)
+	end := skipCount + len(times)
+	if end > count {
+		input.fail("pointCount=%d, expected at least %d", count, end)
+	}
+	if input.err != nil {
+		return 0, input.err
+	}
+	input.readTimes(header, work.deltas[:count])
+	copy(times, work.deltas[skipCount:end])
+	decodedCount := count
+	if header&headerExceptions == 0 && mappingKind(header&headerMappingMask) != scaledMapping { // No field follows the residuals.
+		decodedCount = min(count, 1+(end+groupSize-2)/groupSize*groupSize)
+	}
+	work.part = slices.Grow(work.part[:0], decodedCount)[:decodedCount]
+	work.readValues(&input, header, work.part)
+	copy(values, work.part[skipCount:])
+	return count, input.err
 }
 
 // VisitTimes calls visit with the times of block, which are valid only during that call. It does not check the values.

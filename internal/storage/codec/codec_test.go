@@ -34,6 +34,12 @@ func requireRoundTrip(t testing.TB, points series.Points) []byte {
 	times, values, err := Decode(block, nil, nil)
 	require.NoError(t, err)
 	requireEqualPoints(t, series.Points{Times: times, Values: values}, points)
+	end := 1 + 7*len(block)%len(times)
+	start := 3 * len(block) % end
+	count, err := DecodePart(block, start, times[:end-start], values[:end-start])
+	require.NoError(t, err)
+	require.Len(t, points.Times, count)
+	requireEqualPoints(t, series.Points{Times: times[:end-start], Values: values[:end-start]}, points.Slice(start, end))
 	return block
 }
 
@@ -170,6 +176,9 @@ func checkDecodeResult(t *testing.T, block []byte) bool {
 	times, values, err := Decode(block, nil, nil)
 	if len(times) != len(values) || (err == nil) != (len(times) > 0) || err != nil && !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Decode(%x) returned %d times, %d values and error %v", block, len(times), len(values), err)
+	}
+	if _, partError := DecodePart(block, 0, make([]int64, 1), make([]float64, 1)); partError != nil && err == nil {
+		t.Fatalf("DecodePart(%x) returned the error %v", block, partError)
 	}
 	if err == nil {
 		requireRoundTrip(t, series.Points{Times: times, Values: values})

@@ -94,6 +94,7 @@ func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 		state = treeread.RangeState{Root: state.Root, Pending: halvedMutations{state.Deltas, g.pickTime()}}
 	}
 	r.store.MaxGroupBytes = 1 << (10 + g.IntN(12))
+	r.checkLatestPoints(state, ids, access.Time)
 	for index, reader := range r.openTogether(state, ids, interval, access) {
 		model := r.models[ids[index]]
 		if model == nil {
@@ -106,6 +107,28 @@ func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 		checkNearest(r, reader, all, series.EndOfTime)
 		checkEstimates(r, reader, all, interval, band)
 		r.checkQueries(g, reader, model, []series.Interval{interval, g.pickInterval()})
+	}
+}
+
+// checkLatestPoints compares the readers that can answer only a backward search with complete ones.
+func (r *testRange) checkLatestPoints(state treeread.RangeState, ids []series.StreamID, time int64) {
+	access := treeread.Access{Kind: treeread.AccessNearest, Time: time, Direction: series.Backward, IsOnlyQuery: true}
+	for index, reader := range r.openTogether(state, ids, series.AllTime, access) {
+		if r.models[ids[index]] == nil {
+			continue
+		}
+		actual, hasConflict, err := reader.NearestWithConflict(r.Context(), time, series.Backward)
+		earlier := selectPoints(r.models[ids[index]].getPoints(), series.Interval{Start: series.MinTime, End: time})
+		if len(earlier.Times) == 0 {
+			require.True(r, series.HasCode(err, series.CodeNotFound))
+			continue
+		}
+		require.NoError(r, err)
+		require.Equal(r, earlier.Times[len(earlier.Times)-1], actual.Time)
+		require.True(r, hasSameBits(earlier.Values[len(earlier.Times)-1], actual.Value))
+		expectsConflict, err := r.openStream(ids[index]).HasConflicts(r.Context(), series.Interval{Start: actual.Time, End: actual.Time + 1})
+		require.NoError(r, err)
+		require.Equal(r, expectsConflict, hasConflict)
 	}
 }
 

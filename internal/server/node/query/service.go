@@ -153,6 +153,7 @@ func (s *service) fillPages(ctx context.Context, request *pb.QueryRequest, ids [
 		targets[index] = treeread.Target{State: states[index], ID: id, Interval: request.Targets[index].Interval.ToSeries()}
 	}
 	access := predictAccess(request, newPageBuilder(nil, request, 0, responseBytes).remainingBytes)
+	access.IsOnlyQuery = true
 	return s.store.VisitStreams(ctx, targets, access, s.sections.limitVisitor(states, func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
 		builder := newPageBuilder(reader, request, index, responseBytes)
 		response.Pages[index] = builder.page

@@ -2,7 +2,9 @@ package treeread
 
 import (
 	"math/bits"
+	"slices"
 
+	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
@@ -38,6 +40,45 @@ type Access struct {
 	IgnoresValue bool
 	// NeedsMetadata reports that some queries of another kind than AccessMetadata call Reader.Stream.
 	NeedsMetadata bool
+	// IsOnlyQuery promises that the reader gets no other query of points. That is no prediction: it can then lack the points that this query ignores.
+	IsOnlyQuery bool
+}
+
+// newOverlay is NewOverlay. But it does not index and decode all unflushed points of a live stream for its metadata or its latest point.
+func (a *Access) newOverlay(deltas []memtable.Delta) *Overlay {
+	isBackward := a.Kind == AccessNearest && a.Direction == series.Backward
+	if !a.IsOnlyQuery || len(deltas) == 0 || !isBackward && a.Kind != AccessMetadata ||
+		slices.ContainsFunc(deltas, func(delta memtable.Delta) bool { return delta.DeletesStream() || len(delta.Deletions()) > 0 }) {
+		return NewOverlay(deltas)
+	}
+	overlay := new(Overlay)
+	if overlay.identityChange, _ = ResolveIdentity(deltas); !isBackward {
+		return overlay
+	}
+	newest := deltas[len(deltas)-1].DecodeTailEnd()
+	if len(newest.Times) == 0 || newest.Times[0] >= a.Time || hasOtherWriteFrom(deltas, newest.Times[0]) {
+		return NewOverlay(deltas)
+	}
+	overlay.Layers = []Layer{{priority: TreePriority + 1, Points: newest}}
+	return overlay
+}
+
+// hasOtherWriteFrom reports whether deltas write a point at or after time, apart from the tail of the last one.
+func hasOtherWriteFrom(deltas []memtable.Delta, time int64) bool {
+	for index := range deltas {
+		chunks := deltas[index].Chunks()
+		for position := range chunks {
+			if chunks[position].Last >= time {
+				return true
+			}
+		}
+		if index < len(deltas)-1 {
+			if end := deltas[index].DecodeTailEnd(); len(end.Times) > 0 && end.Times[0] >= time {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // readsTrees is false for the arguments that a method refuses too.

@@ -65,7 +65,7 @@ func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id serie
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(ctx, state, id, &storedRange{root: root}, frontier{})
+	return s.openStream(ctx, state, id, &storedRange{root: root}, frontier{}, new(Access))
 }
 
 // storedRange is a parsed root, and those of its blobs that are loaded. The readers of its streams share it.
@@ -95,7 +95,7 @@ func (r *storedRange) loadMetadata(loader *treeload.Loader) ([]series.Stream, er
 }
 
 // openStream takes the parsed form of state.Root, and a frontier of the stream's tree in it or the zero value.
-func (s *StreamStore) openStream(ctx context.Context, state RangeState, id series.StreamID, stored *storedRange, prefetched frontier,
+func (s *StreamStore) openStream(ctx context.Context, state RangeState, id series.StreamID, stored *storedRange, prefetched frontier, access *Access,
 ) (_ *Reader, err error) {
 	if stored.root.Deferred.IsStored() {
 		if state, err = s.PageDeferredDeltas(ctx, state, id); err != nil {
@@ -109,7 +109,7 @@ func (s *StreamStore) openStream(ctx context.Context, state RangeState, id serie
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{Store: s, ID: id, stored: stored, Changes: NewOverlay(deltas)}
+	reader := &Reader{Store: s, ID: id, stored: stored, Changes: access.newOverlay(deltas)}
 	if !reader.Changes.DeletesStream {
 		streams, err := stored.loadCatalog(s.NewLoader(ctx))
 		if err != nil {
@@ -271,8 +271,14 @@ func (r *Reader) NearestWithConflict(ctx context.Context, time int64, direction 
 		return point, false, err
 	}
 	interval := series.Interval{Start: point.Time, End: point.Time + 1}
-	if r.LatestPoint.IsKnown && point.Time == r.Tops[len(r.Tops)-1].Last && len(r.Changes.SelectLayers(interval)) == 0 {
-		return series.Point{Time: point.Time, Value: r.LatestPoint.Value}, r.LatestPoint.HasConflict, nil
+	if r.pending == nil {
+		layers, isAfterTree := r.Changes.SelectLayers(interval), len(r.Tops) == 0 || point.Time > r.Tops[len(r.Tops)-1].Last
+		if len(layers) == 0 && r.LatestPoint.IsKnown && point.Time == r.Tops[len(r.Tops)-1].Last {
+			return series.Point{Time: point.Time, Value: r.LatestPoint.Value}, r.LatestPoint.HasConflict, nil
+		}
+		if len(layers) == 1 && isAfterTree && len(layers[0].Parts) == 0 { // The preferred version is the first.
+			return series.Point{Time: point.Time, Value: layers[0].Points.Values[0]}, layers[0].Points.CountConflicts() > 0, nil
+		}
 	}
 	r, hasConflicts := r.WatchConflicts(interval)
 	err = r.Raw(ctx, interval, func(points series.Points) error {
@@ -334,8 +340,9 @@ func (r *Reader) findTimeBefore(ctx context.Context, end int64) (time int64, fou
 	if r.pending != nil {
 		return r.pending.findTimeBefore(ctx, end)
 	}
-	latestWrite, endsPart := series.MinTime, false
+	latestWrite, endsPart, crossesEnd := series.MinTime, false, false
 	consider := func(candidate int64, isLast bool) {
+		crossesEnd = crossesEnd || candidate >= end
 		if candidate < end && (candidate > latestWrite || candidate == latestWrite && isLast) {
 			latestWrite, endsPart = candidate, isLast
 		}
@@ -359,6 +366,9 @@ func (r *Reader) findTimeBefore(ctx context.Context, end int64) (time int64, fou
 	intervals := []series.Interval{{Start: latestWrite, End: end}, {Start: series.MinTime, End: latestWrite}}
 	if later := r.Changes.Deletions.skipBefore(latestWrite); endsPart && (len(later) == 0 || later[0].Start > latestWrite) {
 		time, found, intervals[0].Start = latestWrite, true, latestWrite+1 // That point exists, so its leaf need not be read.
+		if !crossesEnd {
+			return time, true, nil
+		}
 	}
 	for _, interval := range intervals {
 		c := r.newCursor(ctx, interval, acceptAll)

@@ -104,14 +104,17 @@ func (t *traversal) openStreams(ctx context.Context) ([]traversedStream, error) 
 	}
 	for index := range streams {
 		target, stream := &t.targets[index], &streams[index]
-		if stream.stored.catalog == nil {
-			continue
+		if stream.stored.catalog == nil || t.access.Kind == AccessNearest && t.access.Time == series.EndOfTime && stream.stored.root.IsIndexed {
+			continue // An indexed catalog has the latest points.
 		}
 		if listed := stream.stored.catalog.Streams.FindStream(target.ID); listed != nil && !t.hasLatestPoint(target, listed) {
 			stream.frontier, stream.isFinished = newFrontier(listed.Tops, t.access.getInterval(target)), false
 		}
 	}
-	slices.SortStableFunc(streams, func(a, b traversedStream) int { return cmp.Compare(a.stored.root.RangeIndex, b.stored.root.RangeIndex) })
+	compareRanges := func(a, b traversedStream) int { return cmp.Compare(a.stored.root.RangeIndex, b.stored.root.RangeIndex) }
+	if !slices.IsSortedFunc(streams, compareRanges) {
+		slices.SortStableFunc(streams, compareRanges)
+	}
 	return streams, nil
 }
 
@@ -253,7 +256,7 @@ func (t *traversal) visitGroup(ctx context.Context, streams []traversedStream) e
 		stream := streams[position]
 		streams[position].frontier = frontier{} // The list outlives this group.
 		target := &t.targets[stream.index]
-		reader, err := t.store.openStream(ctx, target.State, target.ID, stream.stored, stream.frontier)
+		reader, err := t.store.openStream(ctx, target.State, target.ID, stream.stored, stream.frontier, &t.access)
 		exists := err == nil
 		if series.HasCode(err, series.CodeNotFound) {
 			reader = t.store.OpenEmptyStream()
