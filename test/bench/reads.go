@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/test/bench/fleetreads"
+	"github.com/phasordb/phasordb/test/bench/host"
 	"github.com/phasordb/phasordb/test/bench/monitor"
 	"github.com/phasordb/phasordb/test/bench/s3proxy"
 	"github.com/phasordb/phasordb/test/bench/workload"
@@ -63,6 +66,13 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) (err error) {
 		slog.Info("wrote a history", "name", history.Name, "points", history.CountPoints(), "node_cpu_seconds", meter.Sample()[localcluster.RoleNode].CPUSeconds)
 		histories[description.Name], r.historyPointCount = history, r.historyPointCount+history.CountPoints()
 	}
+	if reads.Cores > 0 && r.local != nil {
+		restore, err := r.confineProcesses(reads.Cores)
+		if err != nil {
+			return err
+		}
+		defer func() { r.recordError(errors.Join(restore(), r.restartNodes(ctx))) }()
+	}
 	for _, description := range reads.Queries {
 		if description.Python && r.options.PeerPython == "" {
 			slog.Warn("skipping a query that needs --peer-python", "name", description.Name)
@@ -97,6 +107,24 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) (err error) {
 		}
 	}
 	return nil
+}
+
+// confineProcesses confines this process, the processes that it starts, and the servers other than the nodes to coreCount cores.
+func (r *run) confineProcesses(coreCount int) (restoreAll func() error, _ error) {
+	ids := []int{os.Getpid()}
+	for _, server := range slices.Concat(r.local.Processes(localcluster.RoleJournal), r.local.Processes(localcluster.RoleCoordinator)) {
+		ids = append(ids, server.PID)
+	}
+	restoreAll = func() error { return nil }
+	for _, id := range ids {
+		restore, err := host.ConfineProcess(id, coreCount)
+		if err != nil {
+			return nil, errors.Join(err, restoreAll())
+		}
+		restoreEarlier := restoreAll
+		restoreAll = func() error { return errors.Join(restore(), restoreEarlier()) }
+	}
+	return restoreAll, nil
 }
 
 // restartNodes empties the caches. It also restarts the monitor, which would report takeovers.

@@ -15,6 +15,8 @@ type Reads struct {
 	Queries   []FleetRead `json:"queries"`
 	// Rounds is the number of times that each query runs cold.
 	Rounds int `json:"rounds"`
+	// Cores, if positive, is the number of cores that the servers, the clients and the peer share while the queries run alone.
+	Cores int `json:"cores"`
 }
 
 // History is Span of 120 Hz data that is written before the load, with a flush after each FlushSpan.
