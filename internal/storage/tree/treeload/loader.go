@@ -35,8 +35,7 @@ func (s *Storage) getCachedValue(blob *treeformat.Pointer) any {
 	if s.Cache == nil {
 		return nil
 	}
-	item, _ := s.Cache.GetIfPresent(*blob)
-	return item.Value
+	return s.Cache.getValue(blob)
 }
 
 // ReadBlobs returns the checked bytes of each pointer, which can share memory.

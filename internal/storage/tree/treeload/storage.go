@@ -4,16 +4,11 @@ package treeload
 import (
 	"sync"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/workgroup"
 )
-
-// cacheItemOverheadBytes is the memory of a cache item apart from its value.
-const cacheItemOverheadBytes = 192
 
 // The limits of a flush and of a walk.
 const (
@@ -26,7 +21,7 @@ const (
 type Storage struct {
 	Blobs blobio.Source
 	// Cache is nil if the Executor is serial.
-	Cache *otter.Cache[treeformat.Pointer, CacheItem]
+	Cache *Cache
 	// RunningReads has the catalogs and metadata lists that queries are reading, by their pointers. It is nil without Cache.
 	RunningReads *sync.Map
 	Shape        treeformat.Shape
@@ -38,27 +33,11 @@ type Storage struct {
 	MaxGroupBytes int
 }
 
-// CacheItem is the parsed form of a blob.
-type CacheItem struct {
-	Value     any
-	SizeBytes int
-}
-
-// NewCache returns a cache for at most cacheBytes of parsed blobs.
-func NewCache(cacheBytes int64) *otter.Cache[treeformat.Pointer, CacheItem] {
-	return otter.Must(&otter.Options[treeformat.Pointer, CacheItem]{
-		MaximumWeight: uint64(max(cacheBytes, 1)),
-		Weigher: func(_ treeformat.Pointer, item CacheItem) uint32 {
-			return uint32(item.SizeBytes + cacheItemOverheadBytes)
-		},
-	})
-}
-
 func (s *Storage) PutCached(blob treeformat.Pointer, item CacheItem) {
 	if s.Cache != nil {
-		s.Cache.Set(blob, item)
+		s.Cache.putItem(blob, item)
 	}
 }
 
 // CachedBytes returns the approximate memory that the cache uses.
-func (s *Storage) CachedBytes() int64 { return int64(s.Cache.WeightedSize()) }
+func (s *Storage) CachedBytes() int64 { return s.Cache.getSizeBytes() }
