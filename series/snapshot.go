@@ -1,8 +1,11 @@
 package series
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -105,24 +108,31 @@ const scanSnapshotPrefix = "scan@"
 const MaxScanLifetime = 7 * 24 * time.Hour
 
 // FormatScanSnapshotName returns the name of a snapshot that the cluster deletes after expiry, which is rounded up to a second.
-func FormatScanSnapshotName(expiry time.Time, id uint32) string {
-	return fmt.Sprintf("%s%d-%08x", scanSnapshotPrefix, expiry.Add(time.Second-1).Unix(), id)
+// It belongs to actor, which is that of an AuditEntry.
+func FormatScanSnapshotName(expiry time.Time, id uint32, actor string) string {
+	return fmt.Sprintf("%s%d-%08x-%s", scanSnapshotPrefix, expiry.Add(time.Second-1).Unix(), id, FormatScanOwner(actor))
 }
 
-// ParseScanSnapshotName returns false unless name is a result of FormatScanSnapshotName.
-func ParseScanSnapshotName(name string) (expiry time.Time, isScan bool) {
-	var seconds int64
-	var id uint32
-	if !strings.HasPrefix(name, scanSnapshotPrefix) {
-		return expiry, false
+// FormatScanOwner returns the owner in the names of the scans of actor.
+func FormatScanOwner(actor string) string {
+	digest := sha256.Sum256([]byte(actor))
+	return hex.EncodeToString(digest[:8])
+}
+
+var scanSnapshotNamePattern = regexp.MustCompile(`^` + scanSnapshotPrefix + `([1-9][0-9]{0,11})-[0-9a-f]{8}-([0-9a-f]{16})$`)
+
+// ParseScanSnapshotName returns an empty owner unless name is a result of FormatScanSnapshotName.
+func ParseScanSnapshotName(name string) (expiry time.Time, owner string) {
+	fields := scanSnapshotNamePattern.FindStringSubmatch(name)
+	if fields == nil {
+		return expiry, ""
 	}
-	_, err := fmt.Sscanf(name, scanSnapshotPrefix+"%d-%x", &seconds, &id)
-	expiry = time.Unix(seconds, 0)
-	return expiry, err == nil && name == FormatScanSnapshotName(expiry, id)
+	seconds, _ := strconv.ParseInt(fields[1], 10, 64) // The pattern bounds it.
+	return time.Unix(seconds, 0), fields[2]
 }
 
 // IsScanSnapshotName reports whether name is a result of FormatScanSnapshotName.
 func IsScanSnapshotName(name string) bool {
-	_, isScan := ParseScanSnapshotName(name)
-	return isScan
+	_, owner := ParseScanSnapshotName(name)
+	return owner != ""
 }

@@ -14,6 +14,8 @@ const (
 	MaxSnapshots      = 4096
 	MaxWholeSnapshots = 128
 	MaxScanSnapshots  = 32
+	// MaxOwnedScans is the share of one caller without the scope admin.
+	MaxOwnedScans = 8
 	// The last 1/adminSnapshotDivisor of each limit needs the scope admin, because no other scope can delete a snapshot.
 	adminSnapshotDivisor = 8
 )
@@ -87,7 +89,8 @@ func BeginSnapshot(begun Snapshot, lacksAdminScope bool) Decision {
 
 // checkSnapshotLimits counts the snapshots of data backups and those of scans separately, so that no kind can stop another.
 func (s *State) checkSnapshotLimits(added *Snapshot, lacksAdminScope bool) error {
-	totalCount, wholeCount := 0, 0
+	totalCount, wholeCount, ownedCount := 0, 0, 0
+	_, scanOwner := series.ParseScanSnapshotName(added.Name)
 	for _, snapshot := range s.Snapshots {
 		if series.IsBackupSnapshotName(snapshot.Name) != series.IsBackupSnapshotName(added.Name) ||
 			series.IsScanSnapshotName(snapshot.Name) != series.IsScanSnapshotName(added.Name) {
@@ -97,8 +100,14 @@ func (s *State) checkSnapshotLimits(added *Snapshot, lacksAdminScope bool) error
 		if !snapshot.IsPartial {
 			wholeCount++
 		}
+		if _, owner := series.ParseScanSnapshotName(snapshot.Name); owner == scanOwner {
+			ownedCount++
+		}
 	}
-	if series.IsScanSnapshotName(added.Name) && totalCount >= MaxScanSnapshots {
+	if scanOwner != "" && lacksAdminScope && ownedCount >= MaxOwnedScans {
+		return series.Errorf(series.CodeTooLarge, "the caller has its limit of %d scans; delete one, wait until one expires, or pass a snapshot", ownedCount)
+	}
+	if scanOwner != "" && totalCount >= MaxScanSnapshots {
 		return series.Errorf(series.CodeTooLarge, "the cluster has its limit of %d scans; delete one, wait until one expires, or pass a snapshot", totalCount)
 	}
 	totalLimit, wholeLimit, condition := MaxSnapshots, MaxWholeSnapshots, ""

@@ -50,6 +50,7 @@ func TestTokens(t *testing.T) {
 	t.Run("Takeover", c.testTakeover)
 	t.Run("End", c.testEndOfTokens)
 	t.Run("Exports", c.testExports)
+	t.Run("Scans", c.testScans)
 	t.Run("Outage", c.testOutageAndRestore)
 }
 

@@ -36,8 +36,8 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshot
 
 // validateName also accepts the name of a scan, whose expiry can be up to a day later than this node's clock permits.
 func (s *Service) validateName(name string) error {
-	expiry, isScan := series.ParseScanSnapshotName(name)
-	if !isScan || expiry.Sub(s.Scheduler.Now()) > series.MaxScanLifetime+24*time.Hour || !s.ConfigStore.Snapshot().Permits(cluster.FormatVersion5) {
+	expiry, owner := series.ParseScanSnapshotName(name)
+	if owner == "" || expiry.Sub(s.Scheduler.Now()) > series.MaxScanLifetime+24*time.Hour || !s.ConfigStore.Snapshot().Permits(cluster.FormatVersion5) {
 		return series.ValidateSnapshotName(name)
 	}
 	return nil
@@ -141,7 +141,7 @@ func (s *Service) DeleteAbandoned(ctx context.Context, journal cluster.JournalID
 		return len(steps) > 0
 	}
 	isAbandoned := func(state *cluster.State, record *cluster.Snapshot) bool {
-		if expiry, isScan := series.ParseScanSnapshotName(record.Name); isScan && record.IsComplete() {
+		if expiry, owner := series.ParseScanSnapshotName(record.Name); owner != "" && record.IsComplete() {
 			return isResponsible(state, record) && s.Scheduler.Now().After(expiry)
 		}
 		s.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/platform/delegation"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
@@ -79,7 +80,7 @@ func (r *Request) CreateScan(ctx context.Context) (scan Scan, err error) {
 	if err != nil {
 		return scan, err
 	}
-	name := series.FormatScanSnapshotName(time.Now().Add(lifetime), rand.Uint32())
+	name := series.FormatScanSnapshotName(time.Now().Add(lifetime), rand.Uint32(), delegation.GetOrigin(ctx).Actor)
 	snapshot, err := r.Client.CreateSnapshot(ctx, name, series.SnapshotSelection{})
 	if err != nil {
 		return scan, err

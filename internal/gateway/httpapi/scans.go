@@ -4,7 +4,9 @@ import (
 	"net/http"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/platform/delegation"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
@@ -24,11 +26,15 @@ func (a *api) handleCreateScan(response http.ResponseWriter, request *http.Reque
 	return err
 }
 
-// handleDeleteScan needs only the scope read, so it deletes no other snapshot.
+// handleDeleteScan needs only the scope read, so it deletes no other snapshot, and without the scope admin no scan of another caller.
 func (a *api) handleDeleteScan(response http.ResponseWriter, request *http.Request) error {
 	name := request.PathValue("name")
-	if !series.IsScanSnapshotName(name) {
+	_, owner := series.ParseScanSnapshotName(name)
+	if owner == "" {
 		return series.Errorf(series.CodeNotFound, "%.64q is not the snapshot of a scan", name)
+	}
+	if origin := delegation.GetOrigin(request.Context()); origin.LacksAdminScope && owner != series.FormatScanOwner(origin.Actor) {
+		return security.RecordRefusal(request.Context(), series.Errorf(series.CodeForbidden, "deleting the scan %q of another caller needs the scope admin", name))
 	}
 	err := a.client.DeleteSnapshot(request.Context(), name)
 	if err == nil {

@@ -26,6 +26,9 @@ func (g SnapshotGuard) CreateSnapshot(ctx context.Context, request *pb.CreateSna
 		return nil, err
 	}
 	caller := security.GetCaller(ctx)
+	if _, owner := series.ParseScanSnapshotName(request.Name); owner != "" && caller.HasToken() && owner != series.FormatScanOwner(caller.Actor) {
+		return nil, security.RecordRefusal(ctx, series.Errorf(series.CodeForbidden, "name=%q is that of a scan of another caller", request.Name))
+	}
 	if len(caller.Prefixes) == 0 {
 		return g.SnapshotServiceHandler.CreateSnapshot(ctx, request)
 	}
