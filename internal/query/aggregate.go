@@ -46,6 +46,10 @@ func (e *Executor) Aggregate(ctx context.Context, plan *Plan) (result AggregateR
 	if result.Unit, fullTurn, err = quantity.FindCommonUnit(data.quantities); err != nil {
 		return result, err
 	}
+	if plan.Windows == nil && len(data.streams) > MaxJoinedStreams && plan.Tolerance == 0 && len(plan.Quantities) == 0 {
+		result.Result, err = e.aggregateSlices(ctx, data, fullTurn)
+		return result, err
+	}
 	if plan.Windows == nil {
 		joined, err := e.joinDataset(ctx, data)
 		result.Result = Result[[]series.Aggregate]{data.streams, aggregateRows(joined, fullTurn), joined.Context}

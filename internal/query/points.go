@@ -193,7 +193,7 @@ func (e *Executor) joinDataset(ctx context.Context, data dataset) (result Result
 	if data.quantities == nil {
 		result.Parts = e.getPointReader(data.plan).Join(ctx, data.listInputIDs(), data.interval, data.plan.Tolerance)
 	} else {
-		result.Parts = appendWarnings(e, data, data.reader.ScanRows(ctx, data.quantities, data.interval))
+		result.Parts = appendWarnings(e, data, data.reader.ScanRowsInParallel(ctx, data.quantities, data.interval))
 	}
 	return result, e.reportIncludedFlags(ctx, data)
 }

@@ -41,6 +41,8 @@ func TestFleetQueries(t *testing.T) {
 	t.Run("Quality", func(t *testing.T) { testQuality(t, s) })
 	t.Run("OwnersApplyStatusWords", func(t *testing.T) { testPushedStatusWords(t, s) })
 	t.Run("ColumnarBatches", func(t *testing.T) { testColumnarBatches(t, s) })
+	t.Run("ManyScans", func(t *testing.T) { testManyScans(t, s) })
+	t.Run("LongScans", func(t *testing.T) { testLongScans(t, s) })
 	t.Run("Scans", func(t *testing.T) { testScans(t, s) })
 }
 

@@ -23,7 +23,9 @@ type Preloader func(ctx context.Context, ids []series.StreamID, interval series.
 // ScanManyPoints yields the result of ScanPoints for each of quantities in turn. Short scans share their requests, and run in parallel.
 func (r Reader) ScanManyPoints(ctx context.Context, preload Preloader, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Part[series.Points], error] {
 	if len(quantities) == 1 {
-		return ConcatenateScans(1, func(int) iter.Seq2[series.Points, error] { return r.ScanPoints(ctx, quantities[0], interval) })
+		return ConcatenateScans(1, func(int) iter.Seq2[series.Points, error] {
+			return selectOnlyColumn(r.ScanRowsInParallel(ctx, quantities, interval))
+		})
 	}
 	return func(yield func(series.Part[series.Points], error) bool) {
 		ctx, cancel := context.WithCancel(ctx)

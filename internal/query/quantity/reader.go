@@ -87,8 +87,12 @@ func (r Reader) scanStoredRows(ctx context.Context, table *inputTable, interval 
 
 // ScanPoints is ScanRows for one quantity. A part may be empty.
 func (r Reader) ScanPoints(ctx context.Context, q *Quantity, interval series.Interval) iter.Seq2[series.Points, error] {
+	return selectOnlyColumn(r.ScanRows(ctx, []*Quantity{q}, interval))
+}
+
+func selectOnlyColumn(batches iter.Seq2[series.Rows, error]) iter.Seq2[series.Points, error] {
 	return func(yield func(series.Points, error) bool) {
-		for rows, err := range r.ScanRows(ctx, []*Quantity{q}, interval) {
+		for rows, err := range batches {
 			points := series.Points{Times: rows.Times}
 			if err == nil {
 				points.Values = rows.Columns[0].Values

@@ -1,0 +1,88 @@
+//go:build e2e
+
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/query"
+	"github.com/phasordb/phasordb/series"
+)
+
+func (s *testServer) writeRuns(t *testing.T, runs ...client.Run) {
+	writer := s.client.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	for _, run := range runs {
+		_, err := writer.Write(t.Context(), run)
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Flush(t.Context()))
+}
+
+// testManyScans has more streams than a join, and than a group of scans.
+func testManyScans(t *testing.T, s *testServer) {
+	const streamCount, flaggedCount, second = query.MaxJoinedStreams + 4, 100, int64(1e9)
+	times := []int64{0, second, 1000 * second}
+	runs := []client.Run{
+		{Stream: series.Named("many/bad/status"), Points: series.Points{Times: times, Values: []float64{0, 0x8000, 0}}},
+		{Stream: series.Named("many/good/status"), Points: series.Points{Times: times, Values: []float64{0, 0, 0}}},
+	}
+	var expected []string
+	for index := range streamCount {
+		stream := series.Named(fmt.Sprintf("many/%s/V%d", []string{"bad", "good"}[min(index/flaggedCount, 1)], index))
+		runs = append(runs, client.Run{Stream: stream, Points: series.Points{Times: times, Values: []float64{float64(index), float64(index), 7}}})
+		expected = append(expected, fmt.Sprintf("%s,0,%d", stream.Name, index), stream.Name+",1000000000000,7")
+		if index >= flaggedCount {
+			expected = append(expected, fmt.Sprintf("%s,1000000000,%d", stream.Name, index))
+		}
+	}
+	s.writeRuns(t, runs...)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"many"}`, http.StatusOK)
+	const selection = "?prefix=many/&contains=/V"
+	for _, options := range []string{"&exclude_status=bad", "&exclude_status=auto&snapshot=many", "&rate=1&max_gap=2s"} {
+		actual := decodeArrowRows(t, s.requireStatus(t, "GET /v1/batch/raw"+selection+options+"&format=arrow", "", http.StatusOK))
+		slices.Sort(actual)
+		require.Equal(t, slices.Sorted(slices.Values(expected)), actual, options)
+	}
+	const rows = "0,4100,0,2049.5,2049.5,4099,4099 1000000000,4000,100,2099.5,2099.5,4099,3999 1000000000000,4100,7,7,7,7,0"
+	s.expectRows(t, map[string]string{"aggregate" + selection: rows})
+}
+
+// testLongScans has a stream that is resampled in slices, and whose device is flagged for a long period.
+func testLongScans(t *testing.T, s *testServer) {
+	const frameCount, flaggedStart, flaggedEnd = 600_000, 290_000, 400_000
+	var values, statuses series.Points
+	for frame := range int64(frameCount) {
+		word := 0.0
+		if frame >= flaggedStart && frame < flaggedEnd {
+			word = 0x8000
+		}
+		values.Times, values.Values, statuses.Values = append(values.Times, frame*1e9/120), append(values.Values, float64(frame%977)), append(statuses.Values, word)
+	}
+	statuses.Times = values.Times
+	s.writeRuns(t, client.Run{Stream: series.Named("long/V"), Points: values}, client.Run{Stream: series.Named("long/status"), Points: statuses})
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"long"}`, http.StatusOK) // It flushes.
+
+	sliced := s.fetchSortedRows(t, "join?stream=long/V&rate=1")
+	require.Greater(t, len(sliced), 4000)
+	assert.Equal(t, sliced, s.fetchSortedRows(t, `join?quantity=V=1*"long/V"&rate=1`))
+	joined := strings.Join(s.fetchSortedRows(t, "batch/raw?prefix=long/&rate=1"), "\n")
+	assert.Contains(t, joined, "long/V,"+strings.Join(sliced, "\nlong/V,"))
+
+	ids := series.ListIDs([]series.Stream{series.Named("long/V"), series.Named("long/status")})
+	digests, err := s.client.NewExecutor().Reader.DigestTimes(t.Context(), ids, series.Interval{End: 5000e9}, 300e9)
+	require.NoError(t, err)
+	assert.Equal(t, digests[0], digests[1])
+	assert.NotZero(t, digests[0][9].Digest)
+	reports, err := s.client.Completeness(t.Context(), ids[:1], series.Interval{End: 5000e9}, 120, 0)
+	require.NoError(t, err)
+	assert.EqualValues(t, flaggedEnd-flaggedStart, reports[0].Flagged)
+}
