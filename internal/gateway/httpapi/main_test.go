@@ -77,6 +77,9 @@ func (s *testServer) send(t *testing.T, line, body string) (status int, reply st
 			t.Errorf("%s: %v", line, err)
 		}
 	}
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/vnd.apache.") { // It is binary.
+		return response.StatusCode, string(content)
+	}
 	return response.StatusCode, strings.ReplaceAll(string(content), "}\n", "}")
 }
 
