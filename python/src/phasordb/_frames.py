@@ -66,6 +66,21 @@ def list_blocks(table: pa.Table) -> list[tuple[int, Times, npt.NDArray[np.float6
     return blocks
 
 
+def expand_arrays(table: pa.Table) -> pa.Table:
+    """Return the rows name, time and value of `table`, which has the layout "arrays"."""
+    names, times = [], []
+    for start, block_times, matrix in list_blocks(table):
+        names += table["name"].slice(start, len(matrix)).take(np.arange(len(matrix)).repeat(len(block_times))).chunks
+        times.append(np.tile(block_times, len(matrix)))
+    return pa.table(
+        {
+            "name": pa.chunked_array(names, pa.string()),
+            "time": pa.chunked_array(times, pa.int64()).cast(table["time"].type.value_type),
+            "value": pc.list_flatten(table["value"]),
+        }
+    )
+
+
 def merge_times(parts: list[Times]) -> Times:
     """Return the sorted union of `parts`, most of which are usually equal."""
     distinct = {part.tobytes(): part for part in parts}

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 
 from . import _pushdown
+from ._frames import expand_arrays
 from ._parameters import Duration, TableQuery, format_parameters
 
 if TYPE_CHECKING:
@@ -40,7 +41,11 @@ MAX_PARTITION_ROWS = 2**31 - 1
 
 
 def read_partition(client: Client, schema: pa.Schema, partition: Partition) -> pa.Table:
-    return client.read_partition(partition).select(schema.names).cast(schema)
+    if "value" in schema.names:  # Arrays have 8 bytes for each point, and rows 20.
+        table = expand_arrays(client.read_partition({**partition, "path": partition["path"] + "&layout=arrays"}))
+    else:
+        table = client.read_partition(partition)
+    return table.select(schema.names).cast(schema)
 
 
 def read_partition_frame(client: Client, schema: pa.Schema, partition: Partition) -> pd.DataFrame:
