@@ -14,6 +14,7 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 import phasordb
@@ -50,7 +51,7 @@ def row_counts(monkeypatch: pytest.MonkeyPatch) -> list[int]:
 
     def count_rows(self: phasordb.Client, partition: phasordb.Partition) -> pa.Table:
         table = read_partition(self, partition)
-        counts.append(len(table))
+        counts.append(len(pc.list_flatten(table["value"]) if "layout=arrays" in partition["path"] else table))
         return table
 
     monkeypatch.setattr(phasordb.Client, "read_partition", count_rows)
