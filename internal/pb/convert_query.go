@@ -72,6 +72,14 @@ func (x *QueryRequest_Excursions) ToSeries() series.Threshold {
 	}
 }
 
+// SelectThreshold returns threshold, which is that of the request, with the value of x if it has one.
+func (x *QueryRequest_Target) SelectThreshold(threshold series.Threshold) series.Threshold {
+	if x.Threshold != nil {
+		threshold.Value = *x.Threshold
+	}
+	return threshold
+}
+
 // NewWarnings converts warnings to their messages.
 func NewWarnings(warnings []series.Warning) (messages []*Warning) {
 	for _, warning := range warnings {

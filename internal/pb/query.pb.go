@@ -1508,9 +1508,11 @@ func (x *MeasureSnapshotRequest) GetRanges() []uint32 {
 }
 
 type QueryRequest_Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // The 16-byte ID.
-	Interval      *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stream   []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // The 16-byte ID.
+	Interval *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// If set, it replaces Excursions.threshold, and needs uses_stored_values. A node of release 0.4.0 ignores it.
+	Threshold     *float64 `protobuf:"fixed64,3,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1559,13 @@ func (x *QueryRequest_Target) GetInterval() *Interval {
 		return x.Interval
 	}
 	return nil
+}
+
+func (x *QueryRequest_Target) GetThreshold() float64 {
+	if x != nil && x.Threshold != nil {
+		return *x.Threshold
+	}
+	return 0
 }
 
 type QueryRequest_Raw struct {
@@ -2082,7 +2091,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xaa\x0e\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xdc\x0e\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -2101,10 +2110,13 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"excursions\x12L\n" +
 	"\fcompleteness\x18\a \x01(\v2&.phasordb.v1.QueryRequest.CompletenessH\x00R\fcompleteness\x12@\n" +
 	"\bdescribe\x18\b \x01(\v2\".phasordb.v1.QueryRequest.DescribeH\x00R\bdescribe\x12=\n" +
-	"\achanges\x18\x0e \x01(\v2!.phasordb.v1.QueryRequest.ChangesH\x00R\achanges\x1aS\n" +
+	"\achanges\x18\x0e \x01(\v2!.phasordb.v1.QueryRequest.ChangesH\x00R\achanges\x1a\x84\x01\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
-	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1at\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12!\n" +
+	"\tthreshold\x18\x03 \x01(\x01H\x00R\tthreshold\x88\x01\x01B\f\n" +
+	"\n" +
+	"_threshold\x1at\n" +
 	"\x03Raw\x12%\n" +
 	"\x0eaccepts_blocks\x18\x01 \x01(\bR\racceptsBlocks\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x124\n" +
@@ -2390,6 +2402,7 @@ func file_phasordb_v1_query_proto_init() {
 	}
 	file_phasordb_v1_query_proto_msgTypes[3].OneofWrappers = []any{}
 	file_phasordb_v1_query_proto_msgTypes[9].OneofWrappers = []any{}
+	file_phasordb_v1_query_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -48,6 +48,12 @@ func (m *QueryRequest_Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Threshold != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.Threshold))))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Interval != nil {
 		size, err := m.Interval.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1814,6 +1820,9 @@ func (m *QueryRequest_Target) SizeVT() (n int) {
 	if m.Interval != nil {
 		l = m.Interval.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Threshold != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/platform/budget"
@@ -27,6 +28,13 @@ const (
 	fullBatchRows = 256 << 10
 	// smallSelectionCount is the number of streams that a query lists before it knows how many match.
 	smallSelectionCount = 1024
+)
+
+// A scan of at least minPartitionStreams of a snapshot waits for the memory of full batches, up to fullScanTimeout.
+const (
+	minPartitionStreams  = 16
+	fullScanTimeout      = 5 * time.Second
+	fullScanPollInterval = 10 * time.Millisecond
 )
 
 // Memory is the share of a query in the memory of a server.
@@ -60,9 +68,13 @@ func (e *Executor) ReserveScan(ctx context.Context, streams []series.Stream) (co
 		return ctx, err
 	}
 	optionalBytes := FullScanBytes + min(len(streams)*readAheadBytes, source.MaxReadAheadBytes) + nameBytes*fullBatchRows
-	hasFullBatches := e.Memory.Optional.TryGrow(int64(optionalBytes))
-	if !hasFullBatches {
-		return shortageContext, nil
+	scheduler := e.Reader.GetScheduler()
+	for startedAt := scheduler.Now(); !e.Memory.Optional.TryGrow(int64(optionalBytes)); {
+		// The partitions of a scan take turns, because small batches of many streams need 50 times the requests to the object store.
+		isPartition := e.Reader.Snapshot.ID != 0 && len(streams) >= minPartitionStreams
+		if !isPartition || scheduler.Since(startedAt) >= fullScanTimeout || !scheduler.Sleep(ctx, fullScanPollInterval) {
+			return shortageContext, nil
+		}
 	}
 	return ctx, nil
 }

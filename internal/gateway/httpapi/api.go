@@ -41,7 +41,7 @@ var (
 		Purpose: "deletions, updates of tags and administration", LimitBytes: 256 << 20, SmallBytes: 4 << 20,
 		StallTimeout: 5 * time.Second, QueueTimeout: queueTimeout,
 	}
-	readAheadMemory = budget.Config{LimitBytes: 160 << 20, SmallBytes: 160 << 20}
+	readAheadMemory = budget.Config{LimitBytes: 256 << 20, SmallBytes: 256 << 20}
 )
 
 var writerOptions = client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, RetryTimeout: writeTimeout, FailWhenFull: true}

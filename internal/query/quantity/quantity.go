@@ -35,6 +35,8 @@ type Source interface {
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)
 	// ScanExcursions compares the stored values.
 	ScanExcursions(context.Context, []series.StreamID, series.Interval, series.Threshold) iter.Seq2[series.Part[[]series.Excursion], error]
+	SupportsThresholds() bool
+	ScanExcursionsBeyond(_ context.Context, _ []series.StreamID, _ series.Interval, _ series.Threshold, values []float64) iter.Seq2[series.Part[[]series.Excursion], error]
 }
 
 // Quantity is a real-valued function of stored streams. It has a point at each time at which all of them have one.

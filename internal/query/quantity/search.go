@@ -43,6 +43,8 @@ type Search struct {
 	batched []*batchedSearch
 	// levels are the windows of each first input. They are set only with EstimatesNominals.
 	levels [][]series.Window
+	// foundNominals, if not nil, has the results of findNominal that searchDiverseBatch has used, and otherwise 0.
+	foundNominals []float64
 }
 
 // SearchResult is a part of the result for one quantity.
@@ -88,7 +90,7 @@ func (s *Search) ScanResults(ctx context.Context) iter.Seq2[series.Part[SearchRe
 			return
 		}
 		scheduler, scanCount := s.Reader.Source.GetScheduler(), selectScanCount(ctx)
-		if s.EstimatesNominals && s.Reader.Resampling == nil && !slices.ContainsFunc(s.Quantities, (*Quantity).needsPoints) {
+		if s.EstimatesNominals && s.canUseSummaries() {
 			s.Reader.Source = LimitJoins(s.Reader.Source, scheduler.NewSemaphore(scanCount))
 			scanCount *= summarySearchFactor
 		}
@@ -112,12 +114,14 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 		return s.searchBatches(ctx, indexesByThreshold)
 	}
 	s.totals, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
-	if err != nil || !s.EstimatesNominals {
+	if err == nil && s.EstimatesNominals {
+		grid = divideInterval(s.Interval)
+		s.levels, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
+	}
+	if err != nil || len(ids) < minDiverseBatchCount || !s.canUseSummaries() || !s.Reader.Source.SupportsThresholds() {
 		return err
 	}
-	grid = divideInterval(s.Interval)
-	s.levels, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
-	return err
+	return s.searchDiverseBatch(ctx)
 }
 
 func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series.Part[SearchResult], error] {
@@ -146,6 +150,10 @@ func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series
 			yield(series.Part[SearchResult]{StreamIndex: index, Warnings: warnings}, nil)
 		}
 	}
+}
+
+func (s *Search) canUseSummaries() bool {
+	return s.Reader.Resampling == nil && !slices.ContainsFunc(s.Quantities, (*Quantity).needsPoints)
 }
 
 // needsPoints reports whether the summaries of a stored stream cannot answer a search of q.
@@ -206,6 +214,8 @@ func (s *Search) requireValue(ctx context.Context, stored *Quantity, totals []se
 // findNominal returns the factor of the threshold for a quantity.
 func (s *Search) findNominal(ctx context.Context, index int) (float64, error) {
 	switch {
+	case s.foundNominals != nil && s.foundNominals[index] != 0:
+		return s.foundNominals[index], nil
 	case s.Nominals != nil:
 		return s.Nominals[index], nil
 	case s.levels == nil:

@@ -2,15 +2,19 @@ package quantity
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	maxSearchBatches = 16
+	// Fewer quantities with thresholds of their own are searched concurrently.
+	minDiverseBatchCount = maxConcurrentScans
 	// maxBatchedExcursions bounds the memory of the batches of a search. The remaining quantities are searched one at a time.
 	maxBatchedExcursions = 1 << 16
 )
@@ -57,11 +61,42 @@ func (s *Search) searchBatches(ctx context.Context, indexesByThreshold map[serie
 		if err != nil || len(matches) < 2 {
 			return err
 		}
-		if matches, err = s.findExcursions(ctx, matches, threshold, maxBatchedExcursions/len(thresholds)); err != nil {
+		if matches, err = s.findExcursions(s.Reader.Source.ScanExcursions(ctx, s.listStoredIDs(matches), s.Interval, threshold), matches, maxBatchedExcursions/len(thresholds)); err != nil {
 			return err
 		}
 		return s.checkStatuses(ctx, matches)
 	})
+}
+
+// searchDiverseBatch is searchBatches for quantities with thresholds of their own. It needs s.totals.
+// It leaves out a quantity whose nominal value is unknown, or whose calibration reverses the threshold.
+func (s *Search) searchDiverseBatch(ctx context.Context) error {
+	nominals := make([]float64, len(s.Quantities))
+	err := s.Reader.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(nominals), selectScanCount(ctx), func(ctx context.Context, index int) error {
+		if nominal, err := s.findNominal(ctx, index); err == nil { // The search of the quantity reports the error, in its order.
+			nominals[index] = nominal
+		}
+		return ctx.Err()
+	})
+	var matches []int
+	var values []float64
+	for index, searched := range s.Quantities {
+		threshold := s.Threshold
+		threshold.Value *= nominals[index]
+		_, calibration := searched.splitCalibration()
+		threshold = calibration.invertThreshold(threshold)
+		if nominals[index] != 0 && threshold.Below == s.Threshold.Below && hasMatch(s.totals[index], threshold) && searched.LimitInterval(s.Interval) == s.Interval {
+			matches, values = append(matches, index), append(values, threshold.Value)
+		}
+	}
+	if err == nil {
+		matches, err = s.findExcursions(s.Reader.Source.ScanExcursionsBeyond(ctx, s.listStoredIDs(matches), s.Interval, s.Threshold, values), matches, maxBatchedExcursions)
+	}
+	if err != nil {
+		return err
+	}
+	s.foundNominals = nominals
+	return s.checkStatuses(ctx, matches)
 }
 
 func (s *Search) listStoredIDs(indexes []int) []series.StreamID {
@@ -95,8 +130,8 @@ func (s *Search) estimateTotals(ctx context.Context, indexes []int, threshold se
 }
 
 // findExcursions returns the first of indexes, whose excursions it has found.
-func (s *Search) findExcursions(ctx context.Context, indexes []int, threshold series.Threshold, maxCount int) ([]int, error) {
-	for part, err := range s.Reader.Source.ScanExcursions(ctx, s.listStoredIDs(indexes), s.Interval, threshold) {
+func (s *Search) findExcursions(parts iter.Seq2[series.Part[[]series.Excursion], error], indexes []int, maxCount int) ([]int, error) {
+	for part, err := range parts {
 		if err != nil {
 			return nil, err
 		}

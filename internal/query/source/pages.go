@@ -21,13 +21,18 @@ const (
 	// A group has as many streams as are expected to fit in one round, within these limits.
 	minGroupStreamCount = 32
 	maxGroupStreamCount = pb.MaxBatchTargets
-	// MaxReadAheadBytes bounds the expected size of the first rounds of the groups that have started.
-	MaxReadAheadBytes = 96 << 20
+	// MaxReadAheadBytes bounds the expected size of the first rounds of the groups that have started. It holds an event of 40,000 streams.
+	MaxReadAheadBytes = 160 << 20
 	maxStartedGroups  = 32
-	// Adjacent names are in different ranges, and each range stores its leaves together. A scan of more than one group therefore
-	// starts with a shared round, in which each call has whole ranges. Its small pages complete an event. See journal/decisions/fleet-reads.md.
+	// Each range stores its leaves together. If the streams are in the order of their ranges, the first groups are large, and start
+	// with pages that just hold an event, so that all of them are read at once.
+	sortedGroupStreamCount = 2 * maxGroupStreamCount
+	sortedPageBytes        = 4 << 10
+	// In any other order, a scan of more than one group starts with a shared round, in which each call has whole ranges.
+	// The owners cut the leaves of its small pages to the interval. See journal/decisions/fleet-reads.md.
+	sharedRoundBytes     = 96 << 20
 	minSharedPageBytes   = 2 << 10
-	maxSharedStreamCount = MaxReadAheadBytes / minSharedPageBytes
+	maxSharedStreamCount = sharedRoundBytes / minSharedPageBytes
 )
 
 // cursor is the progress of a query on one stream.
@@ -97,6 +102,7 @@ func (r Reader) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest,
 		for position, index := range indexes {
 			target := &targets[position]
 			target.Stream, target.Interval, request.Targets[position] = cursors[index].id[:], cursors[index].remainder, target
+			target.Threshold = r.thresholds[cursors[index].id]
 		}
 		response, err := owner.Query(ctx, request)
 		if err != nil {
@@ -208,7 +214,7 @@ func (r Reader) fetchSharedRound(ctx context.Context, query *pb.QueryRequest, id
 	if len(cursors) <= maxGroupStreamCount || streamBytes > minPageBytes {
 		return cursors, nil
 	}
-	return cursors, r.fetchPages(ctx, query, cursors, budget.ScaleBatch(ctx, MaxReadAheadBytes)/len(cursors))
+	return cursors, r.fetchPages(ctx, query, cursors, budget.ScaleBatch(ctx, sharedRoundBytes)/len(cursors))
 }
 
 // startGroup starts the first of unstarted, which has the index start. streamBytes is their expected size, or 0 if that is unknown.
@@ -216,6 +222,9 @@ func (r Reader) startGroup(ctx context.Context, query *pb.QueryRequest, unstarte
 	count := min(max(roundBytes/max(streamBytes, 1), minGroupStreamCount), maxGroupStreamCount)
 	count = min(budget.ScaleBatch(ctx, count), len(unstarted))
 	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/count, minPageBytes)
+	if streamBytes == 0 && !unstarted[0].isStarted && start+len(unstarted) > maxGroupStreamCount { // No shared round has preceded.
+		count, pageBytes = min(budget.ScaleBatch(ctx, sortedGroupStreamCount), len(unstarted)), sortedPageBytes
+	}
 	group := startedGroup{cursors: unstarted[:count], expectedBytes: count * pageBytes}
 	if streamBytes > 0 {
 		group.expectedBytes = count * min(streamBytes/2+1, pageBytes)

@@ -11,7 +11,7 @@ import (
 )
 
 // preloadBytes is the size of the pages of one Preloaded, unless each would be below minPageBytes.
-const preloadBytes = MaxReadAheadBytes / 4
+const preloadBytes = 24 << 20
 
 // Preloaded is a Reader whose joins start from pages that were fetched together. Many short joins then need no request each.
 type Preloaded struct {

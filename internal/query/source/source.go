@@ -80,6 +80,8 @@ type Reader struct {
 	// hasOwnStatusReply says that an owner has reported formernames.OwnStatusStreams, which the Router may not know yet.
 	hasOwnStatusReply *atomic.Bool
 	usesSmallCalls    bool
+	// thresholds has the value of each target of an excursion query, or is nil.
+	thresholds map[series.StreamID]*float64
 
 	// Snapshot has the ID 0 for the live streams.
 	Snapshot series.Snapshot

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -70,6 +71,21 @@ func (r Reader) ScanExcursions(ctx context.Context, ids []series.StreamID, inter
 	return ConvertPages(r.ScanPages(ctx, NewExcursionQuery(threshold), ids, interval), func(page *pb.Page) ([]series.Excursion, error) {
 		return pb.ToExcursions(page.Excursions), nil
 	})
+}
+
+// SupportsThresholds reports whether every node accepts ScanExcursionsBeyond.
+func (r Reader) SupportsThresholds() bool {
+	return r.GetFormerNames().GetPhase() != formernames.Unfinalized
+}
+
+// ScanExcursionsBeyond is ScanExcursions with one of values for each of ids, in place of threshold.Value. A repeated ID must repeat its value.
+func (r Reader) ScanExcursionsBeyond(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold, values []float64,
+) iter.Seq2[series.Part[[]series.Excursion], error] {
+	r.thresholds = make(map[series.StreamID]*float64, len(ids))
+	for index, id := range ids {
+		r.thresholds[id] = &values[index]
+	}
+	return r.ScanExcursions(ctx, ids, interval, threshold)
 }
 
 // NewExcursionQuery returns the query for threshold.

@@ -246,7 +246,7 @@ class Client:
     def read_partition(self, partition: Partition) -> pa.Table:
         """Return the rows of a partition. Any client of the cluster can read it, in any process."""
         path, _, form = partition["path"].partition("?")
-        return self._transport.fetch_table(path, form.encode())
+        return self._transport.prefer_node(partition.get("owner")).fetch_table(path, form.encode())
 
     def delete_scan(self, scan: Scan) -> None:
         """Release the snapshot that `scan` has created, before it expires."""

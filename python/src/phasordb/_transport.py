@@ -307,6 +307,16 @@ class Transport:
         """Return the result of a query whose format is arrow."""
         return pa.ipc.open_stream(pa.py_buffer(self._fetch_body("POST", path, form, FORM_TYPE, True))).read_all()
 
+    def prefer_node(self, address: str | None) -> "Transport":
+        """Return a transport that tries the node at `address` first, if that is one of the URLs."""
+        preferred = object.__new__(Transport)
+        vars(preferred).update(vars(self))
+        for index, url in enumerate(self._urls):
+            if url.partition("://")[2] == address:
+                preferred._url_index = index
+                return preferred
+        return self
+
     def _fetch_body(
         self, method: str, path: str, body: bytes | None, content_type: str, is_idempotent: bool
     ) -> memoryview:

@@ -40,6 +40,7 @@ var (
 // pageBuilder computes the page of one target.
 type pageBuilder struct {
 	reader         *tree.Reader
+	target         *pb.QueryRequest_Target
 	interval       series.Interval
 	page           *pb.Page
 	remainingBytes int
@@ -49,7 +50,7 @@ type pageBuilder struct {
 
 func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, responseBytes int) *pageBuilder {
 	return &pageBuilder{
-		reader: reader, interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
+		reader: reader, target: request.Targets[targetIndex], interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
 		remainingBytes: request.LimitPageBytes(responseBytes),
 	}
 }
@@ -65,7 +66,7 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 		if len(kind.Raw.GetRun()) > 0 {
 			err = b.addRun(ctx, kind.Raw)
 		} else if kind.Raw.GetAcceptsBlocks() {
-			err = b.addBlocks(ctx, kind.Raw.AcceptsPartialBlocks && b.remainingBytes >= minLargePageBytes)
+			err = b.addBlocks(ctx, kind.Raw.AcceptsPartialBlocks && b.remainingBytes >= minPartialPageBytes)
 		} else {
 			err = b.addColumns(ctx)
 		}
@@ -76,7 +77,7 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 			err = b.addWindows(ctx, kind.Windows, len(request.Targets))
 		}
 	case *pb.QueryRequest_Excursions_:
-		err = b.reader.Excursions(ctx, b.interval, kind.Excursions.ToSeries(), b.addExcursion)
+		err = b.reader.Excursions(ctx, b.interval, b.target.SelectThreshold(kind.Excursions.ToSeries()), b.addExcursion)
 	case *pb.QueryRequest_Completeness_:
 		err = b.addCompleteness(ctx, kind.Completeness.GetRate(), int(kind.Completeness.GetMaxGaps()))
 	case *pb.QueryRequest_Nearest_:

@@ -29,8 +29,9 @@ const (
 	// bounds the memory of scans without making a short query wait for them.
 	maxLargeResponses  = 16
 	smallResponseBytes = 128 << 10
-	// minLargePageBytes holds ten seconds of a stream.
-	minLargePageBytes = 8 << 10
+	// minLargePageBytes holds ten seconds of a stream, and so does minPartialPageBytes with the leaf that exceeds it.
+	minLargePageBytes   = 8 << 10
+	minPartialPageBytes = 4 << 10
 	// Reports of gaps and lists of streams have no pages, so their calls wait for memory.
 	maxConcurrentGaps  = pb.MaxReportedGaps
 	maxConcurrentLists = 8
@@ -150,7 +151,7 @@ func (s *service) fillPages(ctx context.Context, request *pb.QueryRequest, ids [
 ) error {
 	targets := make([]treeread.Target, len(ids))
 	for index, id := range ids {
-		targets[index] = treeread.Target{State: states[index], ID: id, Interval: request.Targets[index].Interval.ToSeries()}
+		targets[index] = treeread.Target{State: states[index], ID: id, Interval: request.Targets[index].Interval.ToSeries(), Threshold: request.Targets[index].Threshold}
 	}
 	access := predictAccess(request, newPageBuilder(nil, request, 0, responseBytes).remainingBytes)
 	access.IsOnlyQuery = true
@@ -184,6 +185,9 @@ func validateQuery(request *pb.QueryRequest) ([]series.StreamID, error) {
 	}
 	ids := make([]series.StreamID, len(request.Targets))
 	for index, target := range request.Targets {
+		if target.Threshold != nil && !request.GetExcursions().GetUsesStoredValues() {
+			return nil, series.Errorf(series.CodeInvalid, "target %d has a threshold, which applies only to excursions with uses_stored_values", index)
+		}
 		var err error
 		if ids[index], err = uuid.FromBytes(target.Stream); err != nil {
 			return nil, series.Errorf(series.CodeInvalid, "target %d: %v", index, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
@@ -179,7 +180,7 @@ func CompareIDs(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) }
 
 // FindStream returns nil for an unknown stream.
 func (c Catalog) FindStream(id series.StreamID) *CatalogStream {
-	index, found := slices.BinarySearchFunc(c, id, func(stream CatalogStream, id series.StreamID) int { return CompareIDs(stream.ID, id) })
+	index, found := sort.Find(len(c), func(index int) int { return bytes.Compare(id[:], c[index].ID[:]) })
 	if !found {
 		return nil
 	}

@@ -98,7 +98,7 @@ func (a *Access) getInterval(target *Target) series.Interval {
 }
 
 // getDescent returns the rule by which the cursor of the query descends.
-func (a *Access) getDescent(interval series.Interval) descent {
+func (a *Access) getDescent(interval series.Interval, thresholdValue *float64) descent {
 	rule := descent{interval: interval, acceptsIntact: acceptNone}
 	switch a.Kind {
 	case AccessPoints:
@@ -110,7 +110,11 @@ func (a *Access) getDescent(interval series.Interval) descent {
 			rule.readAhead.span = span
 		}
 	case AccessExcursions:
-		rule = newExcursionSearch(nil, a.Threshold, nil).getDescent(interval, maxCount)
+		threshold := a.Threshold
+		if thresholdValue != nil {
+			threshold.Value = *thresholdValue
+		}
+		rule = newExcursionSearch(nil, threshold, nil).getDescent(interval, maxCount)
 	case AccessCompleteness:
 		rule.acceptsIntact, rule.usesSections = newGapTest(a.Rate), true
 	case AccessConflicts:

@@ -30,6 +30,8 @@ type Target struct {
 	State    RangeState
 	ID       series.StreamID
 	Interval series.Interval
+	// Threshold, if not nil, replaces the value of Access.Threshold.
+	Threshold *float64
 }
 
 // StreamVisitor receives an empty reader for a stream that does not exist. See OpenStream for pending mutations.
@@ -187,7 +189,7 @@ func (t *traversal) appendLoads(loads []treeload.EntryLoad, stream *traversedStr
 	if t.access.Kind == AccessNearest {
 		stream.widenToNearest(t.access.Time, t.access.Direction)
 	}
-	rule, firstIndex := t.access.getDescent(stream.interval), len(loads)
+	rule, firstIndex := t.access.getDescent(stream.interval, t.targets[stream.index].Threshold), len(loads)
 	var start int64
 	var overlapCount int
 	var pointCount uint64
