@@ -57,6 +57,7 @@ Rollups have their own objects, because the left edge of the points, which the n
 
 - The first block stored the times of its rollups as an ordinary column. A repair searches bytes for anything that decodes as a leaf, and would have saved that column as points. All columns now have times from -2^63.
 - A filtered window across the end of the rollups reads the points after them. That read started before the recorded end of the expiry, and so reported missing data although the rollups had it.
+- An undo record had one list of erased intervals, which left out the span of its rollups so that those stayed restorable. The model test, in 2 of 400 seeds, then saw an undo bring back a late point that had expired. Points have their own bound now.
 - A query without a start is limited to the remaining points, so none of its reads touched the expired times, and a scan or a completeness report had no warning.
 
 ## Costs elsewhere

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/aggregator"
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/model"
@@ -105,7 +106,9 @@ func (n *Node) runComponent(
 		OpenBackupStore: func(context.Context, string) (objectstore.Store, error) {
 			return n.Host.objectRoute.Connect(endpoint.Process, n.cluster.BackupBucket), nil
 		},
-		ReadFlags:        service.newPeers("").ReadFlags,
+		ReadFlags: func(ctx context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
+			return n.cluster.readFlags(service, ctx, streams, interval)
+		},
 		NewPresenceCheck: func(objects objectstore.Store) storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
 	}
 	config := n.cluster.Settings.Node

@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -119,5 +120,10 @@ func (u *undoClient) summarizeDevice(ctx context.Context) error {
 func TestScenarioStatisticsReplacePointsThroughTakeovers(t *testing.T) {
 	settings := MakeDefaultSettings()
 	settings.NodeCount, settings.Node.FlushInterval = 3, 200*time.Millisecond
-	runScript(t, settings, func(c *Cluster) { c.runUndoClient((*undoClient).summarizeDevice) })
+	runScript(t, settings, func(c *Cluster) {
+		c.readFlags = func(s *nodeService, ctx context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
+			return s.newPeers("").ReadFlags(ctx, streams, interval)
+		}
+		c.runUndoClient((*undoClient).summarizeDevice)
+	})
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/memetcd"
 	"github.com/phasordb/phasordb/test/simulation/network"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
@@ -96,6 +98,8 @@ type Cluster struct {
 
 	checker  *checker
 	workload *workload
+	// readFlags is set by a scenario that keeps statistics, because it needs the query service.
+	readFlags func(*nodeService, context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
 }
 
 // DrawScenario returns random settings, with a script that injects random faults.

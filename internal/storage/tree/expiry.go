@@ -120,12 +120,6 @@ func (u *RangeUpdate) makeExpiryDeltas(id series.StreamID) []memtable.Delta {
 	return nil
 }
 
-// listErased returns the intervals in which record must restore nothing after c. Its rollups outlive its points.
-func (c *ExpiryChange) listErased(record *treeformat.UndoRecord) []series.Interval {
-	erased := []series.Interval{{Start: series.MinTime, End: c.statisticsBefore}, {Start: record.Expiry.GetRollupSpan().End, End: c.pointsBefore}}
-	return slices.DeleteFunc(erased, func(interval series.Interval) bool { return interval.Start >= interval.End })
-}
-
 // updateExpiry applies update to stream.Expiry, and writes the changed part of its tree of rollups.
 func (f *flush) updateExpiry(update *RangeUpdate, stream *treeformat.CatalogStream, loader *treeload.Loader) error {
 	change := cmp.Or(update.expiries[stream.ID], update.RestoredExpiries[stream.ID])

@@ -279,6 +279,24 @@ func TestRollupsMatchTheModel(t *testing.T) {
 	}
 }
 
+func TestUndoRestoresRollupsButNoExpiredLatePoint(t *testing.T) {
+	r, id := newTestRange(t, tinyShape), testIDs[0]
+	r.writesIndex = true
+	cutoffs := Cutoffs{PointsBefore: 100, StatisticsBefore: series.MinTime, Width: 10}
+	r.write(id, makeRamp(0, 100))
+	r.flush(Maintenance{})
+	r.expireAll(cutoffs)
+	r.write(id, series.Points{Times: []int64{5}, Values: []float64{1}})
+	r.deleteAndFlush(1, id)
+	r.write(id, series.Points{Times: []int64{5}, Values: []float64{2}})
+	r.flush(Maintenance{})
+	r.expireAll(cutoffs)
+	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
+	reader := r.openStream(id)
+	checkRaw(t, reader, series.AllTime, series.Points{})
+	require.Equal(t, series.Interval{Start: 5, End: 100}, reader.Expiry.GetRollupSpan(), "the later rollup replaces the first")
+}
+
 func TestRepairGivesUpOnlyTheDamagedRollups(t *testing.T) {
 	r, id := newTestRange(t, tinyShape), testIDs[0]
 	r.writesIndex = true

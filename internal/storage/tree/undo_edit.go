@@ -95,7 +95,14 @@ func (e *undoLogEdit) markErased() {
 			intervals = append(intervals, lostIntervals[record.Deltas]...)
 			erased := slices.Concat(record.Erased, intervals)
 			if change := e.update.expiries[id]; change != nil {
-				erased = append(erased, change.listErased(record)...)
+				erasedEnd := change.pointsBefore
+				if record.Expiry != nil { // Its rollups outlive its points.
+					e.isChanged[record] = e.isChanged[record] || erasedEnd > record.ErasedPointsEnd
+					record.ErasedPointsEnd, erasedEnd = max(record.ErasedPointsEnd, erasedEnd), change.statisticsBefore
+				}
+				if erasedEnd > series.MinTime {
+					erased = append(erased, series.Interval{Start: series.MinTime, End: erasedEnd})
+				}
 			}
 			erased = intervalset.Clip(intervalset.Merge(erased), record.ComputeSpan())
 			if !slices.Equal(erased, record.Erased) && !e.isRemoved[record] {

@@ -128,7 +128,7 @@ func (u *undoLogUpdate) appendRecords(records []treeformat.UndoRecord) error {
 			rollups := treewalk.SelectOverlapping(stored.Expiry.GetRollups(), span.Start, span.End-1)
 			if len(rollups) > 0 || stored.Expiry != nil && record.DeletesStream() {
 				record.Expiry = treeformat.NewExpiry(stored.Expiry)
-				record.Expiry.Rollups = rollups
+				record.Expiry.Rollups, record.ErasedPointsEnd = rollups, series.MinTime
 			}
 		}
 		deltas, isReplaced := u.update.undoDeltas[record.Stream.ID]

@@ -99,6 +99,9 @@ func (s *streamUndo) listRestoredIntervals(recordIndex int) []series.Interval {
 		needed = s.undoing.AppendCovered(needed, interval, recordIndex)
 	}
 	excluded := slices.Concat(intervalset.Invert(needed), record.Erased)
+	if record.Expiry != nil && record.ErasedPointsEnd > series.MinTime {
+		excluded = append(excluded, series.Interval{Start: series.MinTime, End: record.ErasedPointsEnd})
+	}
 	for _, interval := range needed {
 		excluded = s.effective.AppendCovered(excluded, interval, recordIndex+1)
 	}

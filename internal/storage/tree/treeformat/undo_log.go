@@ -33,6 +33,8 @@ type UndoRecord struct {
 	// Erased holds, in time order, the disjoint intervals that the retention or a repair has since deleted permanently.
 	// An undo restores nothing in them, because it cannot know whether a later write had replaced a point.
 	Erased []series.Interval
+	// With Expiry, an undo restores no point before ErasedPointsEnd either, but it does restore rollups there.
+	ErasedPointsEnd int64
 }
 
 type LoggedDeletion struct {
@@ -45,7 +47,7 @@ const (
 	flagDeletesStream   = 1
 	flagIsUndone        = 2
 	flagHasErased       = 4 // The record ends with its erased intervals.
-	flagRecordHasExpiry = 8 // Its Expiry follows those.
+	flagRecordHasExpiry = 8 // Its Expiry and ErasedPointsEnd follow those.
 )
 
 // UndoPage is the content of one blob of an undo log.
@@ -102,7 +104,7 @@ func (r *UndoRecord) AppendBinary(buffer []byte) []byte {
 		buffer = appendIntervalList(buffer, r.Erased)
 	}
 	if r.Expiry != nil {
-		buffer = r.Expiry.appendBinary(buffer)
+		buffer = binary.LittleEndian.AppendUint64(r.Expiry.appendBinary(buffer), uint64(r.ErasedPointsEnd))
 	}
 	return buffer
 }
@@ -141,7 +143,7 @@ func readUndoRecord(decoder *wire.Decoder) UndoRecord {
 		record.Erased = readIntervalList(decoder)
 	}
 	if flags&flagRecordHasExpiry != 0 {
-		record.Expiry = readExpiry(decoder)
+		record.Expiry, record.ErasedPointsEnd = readExpiry(decoder), int64(decoder.ReadUint64())
 	}
 	return record
 }
