@@ -34,7 +34,7 @@ func (e *Executor) ScanWindows(ctx context.Context, plan *Plan) (result WindowRe
 func (e *Executor) scanDatasetWindows(ctx context.Context, data dataset) (result WindowResult, _ error) {
 	plan := data.plan
 	scalesStoredPoints := plan.calibrates && plan.Resampling == nil && !slices.ContainsFunc(data.quantities, (*quantity.Quantity).IsComputed)
-	if plan.SummarizesStoredPoints() || scalesStoredPoints {
+	if !plan.isAnalysis() || scalesStoredPoints {
 		e.Reader.UsesStatistics = true
 		data.reader.Source = e.newQuantityReader(data.reader.StatusMask).Source
 	}

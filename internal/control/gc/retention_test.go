@@ -3,7 +3,9 @@
 package gc_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -17,6 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -48,8 +54,12 @@ func (c *testCluster) writeDevice(prefix string, hour time.Time) []series.Stream
 	return streams
 }
 
+func (c *testCluster) getURL(query string) string {
+	return strings.Split(c.URL(), ",")[0] + "/v1/" + query
+}
+
 func (c *testCluster) get(format string, arguments ...any) (status int, warnings, body string) {
-	response, err := http.Get(strings.Split(c.URL(), ",")[0] + "/v1/" + fmt.Sprintf(format, arguments...))
+	response, err := http.Get(c.getURL(fmt.Sprintf(format, arguments...)))
 	c.requireNoError(err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
@@ -88,7 +98,18 @@ func TestRetentionRules(t *testing.T) {
 	waitForPoints := func(periodCount uint64) {
 		c.waitForVerification(func(result *client.Verification) bool { return result.PointCount == periodCount*periodPoints })
 	}
-	expected := readWindows(c.client)
+	readCircularMeans := func() (means []float64) {
+		for _, name := range []string{"dist/a/angle", "dist/b::angle"} {
+			_, warnings, body := c.get("windows?stream=%s&width=1m&mean=circular", name)
+			require.NotContains(t, warnings, "expired")
+			var result struct{ Mean []float64 }
+			require.NoError(t, json.Unmarshal([]byte(body), &result))
+			require.Len(t, result.Mean, 15, body)
+			means = append(means, result.Mean...)
+		}
+		return means
+	}
+	expected, expectedMeans := readWindows(c.client), readCircularMeans()
 	rule := []string{"set", "--prefix", "dist/", "--raw", "4h", "--statistics", "1s:10y"}
 	c.requireOutput("forever", "retention", "set", "--prefix", "dist/exempt/", "--raw", "forever")
 
@@ -111,14 +132,18 @@ func TestRetentionRules(t *testing.T) {
 	t.Run("SameWindows", func(t *testing.T) {
 		observed := c.client.WithExpiryObserver(func(id series.StreamID, _ int64) { t.Errorf("the windows of %s are incomplete", id) })
 		requireSameWindows(t, expected, readWindows(observed))
+		require.InDeltaSlice(t, expectedMeans, readCircularMeans(), 1e-7)
 		for _, name := range []string{"dist/a/magnitude", "dist/b::magnitude"} {
 			status, warnings, body := c.get("windows?stream=%s&max_windows=500&exclude_status=none", name)
 			require.Equal(t, http.StatusOK, status, body)
 			require.NotContains(t, warnings, "expired")
-			var result struct{ Count, Non_finite []int } //nolint:revive // These are the names in JSON.
+			var result struct {
+				Count     []int
+				NonFinite []int `json:"non_finite"`
+			}
 			require.NoError(t, json.Unmarshal([]byte(body), &result))
 			total := 0
-			for _, count := range slices.Concat(result.Count, result.Non_finite) {
+			for _, count := range slices.Concat(result.Count, result.NonFinite) {
 				total += count
 			}
 			require.Equal(t, 3*periodPoints, total, body)
@@ -128,7 +153,8 @@ func TestRetentionRules(t *testing.T) {
 		for _, name := range []string{"dist/a/", "dist/b::"} {
 			for _, query := range []string{"raw?stream=%sangle", "raw?stream=%sangle&format=csv", "batch/raw?prefix=%s&format=arrow", "join?prefix=%s&format=parquet",
 				"raw?stream=%sangle&rate=10", "raw?stream=%sangle&run=00000000000000000000000000000000", "completeness?prefix=%s&rate=120",
-				"excursions?stream=%smagnitude&above=7249.9", "windows?stream=%sangle&width=1s&mean=circular", "conflicts?prefix=%s",
+				"excursions?stream=%smagnitude&above=7249.9", "conflicts?prefix=%s",
+				"events?stream=%smagnitude&above=7249.9", "quality?prefix=%s&rate=120",
 				`windows?quantity=2*"%smagnitude"&width=1s`, "aggregate?stream=%smagnitude"} {
 				query = fmt.Sprintf(query, name)
 				status, warnings, body := c.get("%s&start=%d&end=%d", query, start, end)
@@ -137,7 +163,17 @@ func TestRetentionRules(t *testing.T) {
 				_, warnings, _ = c.get("%s&start=%d&end=%d", query, hour.Add(-3*time.Hour).UnixNano(), end)
 				require.NotContains(t, warnings, "expired", query)
 			}
-			_, warnings, _ := c.get("nearest?stream=%sangle&time=%d", name, start)
+			_, warnings, _ := c.get("completeness?prefix=%s&rate=120", name)
+			require.Contains(t, warnings, "expired")
+			for parameters, expectsWarning := range map[string]bool{"": true, "&width=1s": false} {
+				response, err := http.Post(c.getURL("scans?prefix="+name+parameters), "", nil)
+				require.NoError(t, err)
+				var scan struct{ Snapshot string }
+				require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&scan), response.Body.Close()))
+				require.Equal(t, expectsWarning, strings.Contains(response.Header.Get("Phasordb-Warning"), "expired"), parameters)
+				require.NoError(t, c.client.DeleteSnapshot(ctx, scan.Snapshot))
+			}
+			_, warnings, _ = c.get("nearest?stream=%sangle&time=%d", name, start)
 			require.Contains(t, warnings, "expired")
 			_, warnings, _ = c.get("latest?stream=%sangle", name)
 			require.NotContains(t, warnings, "expired")
@@ -148,17 +184,42 @@ func TestRetentionRules(t *testing.T) {
 			}
 		}
 	})
+	t.Run("ScanRawWarns", func(t *testing.T) {
+		var warnings []series.Warning
+		for part, err := range c.client.ScanRaw(ctx, ids, series.AllTime) {
+			require.NoError(t, err)
+			warnings = append(warnings, part.Warnings...)
+		}
+		require.Len(t, warnings, 1)
+		require.Equal(t, []any{series.WarningExpired, uint64(4)}, []any{warnings[0].Code, warnings[0].Count})
+	})
 	t.Run("SnapshotKeepsPoints", func(t *testing.T) {
 		_, warnings, body := c.get("completeness?stream=dist/a/angle&rate=120&snapshot=before&exclude_status=none&start=%d&end=%d", start, end)
 		require.NotContains(t, warnings, "expired")
 		require.Contains(t, body, fmt.Sprint(3*periodPoints))
 		c.requireOutput("", "snapshot", "delete", "before")
+		c.waitUntilCompact(19 * periodPoints)
 	})
 	t.Run("RepeatedWritesCountOnce", func(t *testing.T) {
 		c.writeDevice("dist/a/", hour)
-		c.requireOutput("", "snapshot", "create", "flushed", "--prefix", "dist/a/")
+		c.requireOutput("", "snapshot", "create", "flushed", "--prefix", "dist/a/") // It flushes the nodes.
 		waitForPoints(19)
 		requireSameWindows(t, expected, readWindows(c.client))
+	})
+	t.Run("Backup", func(t *testing.T) {
+		destination := localcluster.FileURL(t.TempDir())
+		objects, err := backends.Open(ctx, destination)
+		require.NoError(t, err)
+		for isRewritten := true; isRewritten; { // A compaction can replace the roots that a backup has copied.
+			before := c.LoadConfigStore(ctx).Snapshot().Ranges
+			c.requireOutput("", "backup-data", destination)
+			isRewritten = !slices.EqualFunc(before, c.LoadConfigStore(ctx).Snapshot().Ranges, func(a, b *cluster.Range) bool { return bytes.Equal(a.Root, b.Root) })
+			var verification tree.Verification
+			for _, record := range before {
+				require.NoError(t, tree.NewStore(objects, 0).VerifyRange(ctx, record.Index, record.Root, &verification))
+			}
+			require.True(t, isRewritten || len(verification.Damages) == 0, "%v", verification.Damages)
+		}
 	})
 	t.Run("Undo", func(t *testing.T) {
 		c.requireOutput("", "delete", "dist/a/angle", "--all")
@@ -180,6 +241,22 @@ func TestRetentionRules(t *testing.T) {
 		points, err := c.client.Raw(ctx, exempt[1], series.AllTime)
 		require.NoError(t, err)
 		require.Len(t, points.Times, 3*periodPoints)
+	})
+	t.Run("UnknownOrExpiredStatus", func(t *testing.T) {
+		old := hour.Add(-deviceAges[1]).UnixNano()
+		magnitude, status := series.Named("dist/c/magnitude"), series.Named("dist/c/status")
+		require.NoError(t, c.writeRun(ctx, []series.Stream{magnitude}, series.Points{Times: []int64{old, old + 1}, Values: []float64{1, 2}}))
+		c.requireOutput("", "snapshot", "create", "flushed-again", "--prefix", "dist/c/")
+		waitForPoints(17)
+		require.NoError(t, c.writeRun(ctx, []series.Stream{status}, series.Points{Times: []int64{old}, Values: []float64{0x8000}}))
+		_, err := c.client.Windows(ctx, magnitude.ID, series.Interval{Start: old, End: end}, time.Second)
+		require.ErrorContains(t, err, "status words were unknown")
+
+		c.requireOutput("", "retention", "set", "--prefix", status.Name, "--raw", "1h", "--yes")
+		require.Eventually(t, func() bool {
+			_, warnings, _ := c.get("windows?stream=%s&width=1s&start=%d", magnitude.Name, old)
+			return strings.Contains(warnings, "expired") && strings.Contains(warnings, status.Name)
+		}, waitTimeout, 100*time.Millisecond)
 		c.requireOutput("Retention is off", "retention", "off")
 	})
 }

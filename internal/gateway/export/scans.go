@@ -124,7 +124,11 @@ func (r *Request) planScan(ctx context.Context, plan *query.Plan, rowCount int) 
 			return scan, err
 		}
 	}
+	executor.WatchExpiry()
 	partitions, err := executor.PlanPartitions(ctx, plan, rowCount)
+	if err == nil {
+		err = executor.CheckExpiry(ctx)
+	}
 	scan.Partitions = make([]ScanPartition, len(partitions))
 	for index, partition := range partitions {
 		scan.Partitions[index] = ScanPartition{

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/delegation"
@@ -19,7 +20,11 @@ func (a *api) handleCreateScan(response http.ResponseWriter, request *http.Reque
 	if err := parseParameters(response, request, memory.Required); err != nil {
 		return err
 	}
-	scan, err := (&export.Request{Client: a.client, Parameters: request.Form, Memory: memory}).CreateScan(request.Context())
+	reportWarning := func(warning series.Warning) {
+		response.Header().Add("Phasordb-Warning", strconv.QuoteToASCII(warning.Message))
+		response.Header().Set("Phasordb-Warning-Count", strconv.Itoa(len(response.Header().Values("Phasordb-Warning"))))
+	}
+	scan, err := (&export.Request{Client: a.client, Parameters: request.Form, Memory: memory, ReportWarning: reportWarning}).CreateScan(request.Context())
 	if err == nil {
 		httpreply.WriteJSON(response, http.StatusOK, scan)
 	}
