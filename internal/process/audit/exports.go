@@ -178,7 +178,8 @@ func (r *ExportRecorder) WrapServices(next ReadServices) ReadServices {
 
 func (s auditedServices) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
 	response, err := s.ReadServices.Query(ctx, request)
-	if err == nil && (request.GetRaw() != nil || request.GetWindows() != nil) {
+	hasRollups := slices.ContainsFunc(response.GetPages(), func(page *pb.Page) bool { return len(page.GetStatistics().GetBlock()) > 0 })
+	if err == nil && (request.GetRaw() != nil || request.GetWindows() != nil || hasRollups) {
 		name := "Query raw"
 		if request.GetRaw() == nil {
 			name = "Query windows"
