@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -47,12 +48,27 @@ func TestPlacementKeysBalance(t *testing.T) {
 	}
 }
 
-func BenchmarkRebalanceJoiningNodes(b *testing.B) {
-	state := makeState(256, DefaultRangesPerNode)
-	for range 32 {
-		addNode(state)
-	}
-	for b.Loop() {
-		Planner{}.Rebalance(state)
+func BenchmarkPlans(b *testing.B) {
+	for nodeCount, rangesPerNode := range map[int]int{64: 256, 256: 256, 1024: 128} {
+		b.Run(fmt.Sprint("join/nodes=", nodeCount), func(b *testing.B) {
+			state := makeState(nodeCount, rangesPerNode)
+			for range nodeCount / 8 {
+				addNode(state)
+			}
+			for b.Loop() {
+				Planner{}.Rebalance(state)
+			}
+		})
+		for name, lostCount := range map[string]int{"host": 4, "site": nodeCount / 2} {
+			b.Run(fmt.Sprint(name, "/nodes=", nodeCount), func(b *testing.B) {
+				state := makeState(nodeCount, rangesPerNode)
+				for id := range cluster.JournalID(lostCount) {
+					state.Journals[id+1].State = cluster.Sealed
+				}
+				for b.Loop() {
+					Planner{}.Reassign(state, 0)
+				}
+			})
+		}
 	}
 }
