@@ -22,7 +22,7 @@ The simulation has 12 nodes, six replicas, and producers 4 ms from the first sit
 | 6, 80, 80, with a witness | Both | Under 25 ms |
 | 80, 80, 80 | All | 185 ms |
 
-The distance to the producers is not measured. It matters only if the sites are about equally far apart, as in the last row, where one site alone would need 84 ms.
+The distance to the producers was [added later](producer-distance.md). We had assumed that it matters only if the sites are about equally far apart, as in the last row, where one site alone would need 84 ms.
 
 ## The timeline of a lost site
 
@@ -69,7 +69,7 @@ The minimum now uses the reported peaks of 100 to 200 ms, which include a round 
 
 ## The first runs with 64 nodes
 
-These ran on 32 cores, and none is diagnosed. The design had been tested on real processes with at most 10 nodes.
+These ran on 32 cores. [Planned moves](planned-moves.md) has the diagnosis of the first and the third. The design had been tested on real processes with at most 10 nodes.
 
 - `fleet-sites` lost nothing, but writes stalled for 21 s from 6 s after the return of the site. It counted 79 takeovers, where the faults account for 36. The p99 before the first fault was 3.0 s.
   A second run on another host stalled for 6.4 s, with 18 further seals. They began 4 s after the site's start and 1 s after the first handoffs that followed it, and most gave a long round trip or slow commits as the reason.
