@@ -97,6 +97,9 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) (err error) {
 		}
 	}
 	for index := 0; index < len(reads.Histories) && r.options.PeerPython != ""; index++ {
+		if reads.Histories[index].Keyed { // Keys do not change the files of the peer.
+			continue
+		}
 		profile := cmp.Or(r.workload.Cluster.S3, new(workload.S3Profile))
 		results, err := histories[reads.Histories[index].Name].RunPeer(ctx, r.options.PeerPython, r.options.DataDirectory, *profile, r.fleetReads)
 		if err != nil {
