@@ -81,7 +81,7 @@ func (e *Executor) scanPoints(ctx context.Context, data dataset) Result[series.P
 		result.Parts = e.getPointReader(data.plan).ScanRaw(ctx, data.listInputIDs(), data.interval)
 		return result
 	}
-	preload := func(ctx context.Context, ids []series.StreamID, interval series.Interval) (quantity.Source, error) {
+	preload := func(ctx context.Context, ids []series.StreamID, interval series.Interval) (quantity.Preloaded, error) {
 		return e.Reader.WithArithmeticMeans().Preload(ctx, ids, interval)
 	}
 	result.Parts = appendWarnings(e, data, data.reader.ScanManyPoints(ctx, preload, data.quantities, data.interval))

@@ -11,14 +11,26 @@ import (
 )
 
 const (
-	// preloadedCount is the number of quantities whose first pages are fetched together.
-	preloadedCount = 2048
+	// The first pages of a group of quantities are fetched together. Its size adapts, so that those pages have all points if they can.
+	minPreloadedCount, firstPreloadedCount, maxPreloadedCount = 32, 256, 2048
 	// maxPreloadedGroups includes the group that is being scanned.
 	maxPreloadedGroups = 4
 )
 
-// Preloader returns a Source whose joins of ids in interval start without a request.
-type Preloader func(ctx context.Context, ids []series.StreamID, interval series.Interval) (Source, error)
+// Preloaded is a Source whose joins of some streams start without a request.
+type Preloaded interface {
+	Source
+	// GetLoad returns the part of its memory that the points need. It is above 1 if they do not fit.
+	GetLoad() float64
+}
+
+// Preloader fetches the first points of ids in interval.
+type Preloader func(ctx context.Context, ids []series.StreamID, interval series.Interval) (Preloaded, error)
+
+type preloadedGroup struct {
+	start, end int
+	result     iter.Seq2[Preloaded, error]
+}
 
 // ScanManyPoints yields the result of ScanPoints for each of quantities in turn. Short scans share their requests, and run in parallel.
 func (r Reader) ScanManyPoints(ctx context.Context, preload Preloader, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Part[series.Points], error] {
@@ -30,20 +42,22 @@ func (r Reader) ScanManyPoints(ctx context.Context, preload Preloader, quantitie
 	return func(yield func(series.Part[series.Points], error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		scheduler, groups, start := r.Source.GetScheduler(), slices.Collect(slices.Chunk(quantities, budget.ScaleBatch(ctx, preloadedCount))), 0
-		var started []iter.Seq2[Source, error]
-		for groupIndex, group := range groups {
-			for len(started) < min(maxPreloadedGroups, len(groups)-groupIndex) {
-				ids := ListInputIDs(groups[groupIndex+len(started)])
-				started = append(started, task.Prefetch(ctx, scheduler, func(yield func(Source, error) bool) {
-					yield(preload(ctx, ids, r.GetInputInterval(interval)))
-				}))
+		scheduler, groupSize := r.Source.GetScheduler(), firstPreloadedCount
+		var started []preloadedGroup
+		for next := 0; next < len(quantities) || len(started) > 0; started[0], started = (preloadedGroup{}), started[1:] {
+			for len(started) < maxPreloadedGroups && next < len(quantities) {
+				group := preloadedGroup{start: next, end: min(next+budget.ScaleBatch(ctx, groupSize), len(quantities))}
+				ids := ListInputIDs(quantities[group.start:group.end])
+				group.result = task.Prefetch(ctx, scheduler, func(yield func(Preloaded, error) bool) { yield(preload(ctx, ids, r.GetInputInterval(interval))) })
+				started, next = append(started, group), group.end
 			}
-			for source, err := range started[0] {
+			start, group := started[0].start, quantities[started[0].start:started[0].end]
+			for source, err := range started[0].result {
 				if err != nil {
 					yield(series.Part[series.Points]{}, err)
 					return
 				}
+				groupSize = int(min(max(float64(len(group))/(2*source.GetLoad()), minPreloadedCount), maxPreloadedCount))
 				reader := r
 				reader.Source = source
 				for part, err := range prefetchScans(ctx, scheduler, len(group), selectScanCount(ctx), func(ctx context.Context, index int) iter.Seq2[series.Points, error] {
@@ -54,7 +68,6 @@ func (r Reader) ScanManyPoints(ctx context.Context, preload Preloader, quantitie
 					}
 				}
 			}
-			started[0], started, start = nil, started[1:], start+len(group)
 		}
 	}
 }

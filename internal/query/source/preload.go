@@ -13,6 +13,9 @@ import (
 // preloadBytes is the size of the pages of one Preloaded, unless each would be below minPageBytes.
 const preloadBytes = 24 << 20
 
+// unfinishedPageLoad is the assumed size of a stream that exceeds its first page, in such pages.
+const unfinishedPageLoad = 4
+
 // Preloaded is a Reader whose joins start from pages that were fetched together. Many short joins then need no request each.
 type Preloaded struct {
 	Reader
@@ -20,6 +23,7 @@ type Preloaded struct {
 	pages    map[series.StreamID]*pb.Page
 	// maxRoundBytes is the size that the rounds of a long join reach, even if its context has a shortage.
 	maxRoundBytes int
+	load          float64
 }
 
 // Preload fetches the first page of the points of each of ids in interval.
@@ -27,13 +31,21 @@ func (r Reader) Preload(ctx context.Context, ids []series.StreamID, interval ser
 	if err := interval.Validate(); err != nil {
 		return nil, err
 	}
-	pages, err := r.FetchFirstPages(ctx, rawQuery, ids, interval, max(budget.ScaleBatch(ctx, preloadBytes)/max(len(ids), 1), minPageBytes))
-	preloaded := &Preloaded{r, interval, make(map[series.StreamID]*pb.Page, len(pages)), budget.ScaleBatch(ctx, roundBytes)}
+	pageBytes := max(budget.ScaleBatch(ctx, preloadBytes)/max(len(ids), 1), minPageBytes)
+	pages, err := r.FetchFirstPages(ctx, rawQuery, ids, interval, pageBytes)
+	preloaded := &Preloaded{Reader: r, interval: interval, pages: make(map[series.StreamID]*pb.Page, len(pages)), maxRoundBytes: budget.ScaleBatch(ctx, roundBytes)}
 	for index, page := range pages {
-		preloaded.pages[ids[index]] = page
+		load := float64(page.SizeVT()+1) / float64(pageBytes)
+		if page.Remainder != nil {
+			load = unfinishedPageLoad
+		}
+		preloaded.pages[ids[index]], preloaded.load = page, preloaded.load+load/float64(len(pages))
 	}
 	return preloaded, err
 }
+
+// GetLoad estimates the mean size of a stream in the interval, as a multiple of that of a first page.
+func (p *Preloaded) GetLoad() float64 { return p.load }
 
 // Join is Reader.Join.
 func (p *Preloaded) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
