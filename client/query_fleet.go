@@ -27,7 +27,7 @@ func (c *Client) FindEvents(ctx context.Context, ids []series.StreamID, interval
 type AggregateOptions struct {
 	// Tolerance combines samples whose times differ, as in Join.
 	Tolerance time.Duration
-	// Width summarizes windows, as in Windows, instead of single times. It permits more than 4,096 streams, and no angles.
+	// Width summarizes windows, as in Windows, instead of single times. It permits no angles.
 	Width time.Duration
 }
 

@@ -42,6 +42,7 @@ func TestFleetQueries(t *testing.T) {
 	t.Run("OwnersApplyStatusWords", func(t *testing.T) { testPushedStatusWords(t, s) })
 	t.Run("ColumnarBatches", func(t *testing.T) { testColumnarBatches(t, s) })
 	t.Run("ManyScans", func(t *testing.T) { testManyScans(t, s) })
+	t.Run("DiverseThresholds", func(t *testing.T) { testDiverseThresholds(t, s) })
 	t.Run("LongScans", func(t *testing.T) { testLongScans(t, s) })
 	t.Run("Scans", func(t *testing.T) { testScans(t, s) })
 }

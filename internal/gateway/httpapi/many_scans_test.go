@@ -56,6 +56,27 @@ func testManyScans(t *testing.T, s *testServer) {
 	s.expectRows(t, map[string]string{"aggregate" + selection: rows})
 }
 
+// testDiverseThresholds has a different level in each stream. The sag of stream 0 is flagged.
+func testDiverseThresholds(t *testing.T, s *testServer) {
+	const streamCount, frameCount = 20, 640
+	times, statuses := make([]int64, frameCount), make([]float64, frameCount)
+	for frame := range times {
+		times[frame] = int64(frame)
+	}
+	statuses[100] = 0x8000
+	runs := []client.Run{{Stream: series.Named("levels/status"), Points: series.Points{Times: times, Values: statuses}}}
+	var expected []string
+	for index := range streamCount {
+		level, name := float64(100*(index+1)), fmt.Sprintf("levels/V%02d", index)
+		values := slices.Repeat([]float64{level}, frameCount)
+		values[100+index], values[300] = level/2, level*0.95
+		runs = append(runs, client.Run{Stream: series.Named(name), Points: series.Points{Times: times, Values: values}})
+		expected = append(expected, fmt.Sprintf("%s,%d,%[2]d,1,%v,%v,0.5", name, 100+index, level/2, level))
+	}
+	s.writeRuns(t, runs...)
+	s.expectRows(t, map[string]string{"excursions?prefix=levels/V&start=0&end=640&below=0.9&relative_to=median": strings.Join(expected[1:], " ")})
+}
+
 // testLongScans has a stream that is resampled in slices, and whose device is flagged for a long period.
 func testLongScans(t *testing.T, s *testServer) {
 	const frameCount, flaggedStart, flaggedEnd = 600_000, 290_000, 400_000
