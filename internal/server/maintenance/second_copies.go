@@ -14,15 +14,19 @@ const secondCopyRetryInterval = 5 * time.Second
 // runSecondCopies rewrites the catalogs and the metadata lists from before format version 4,
 // which no write may ever replace, until ctx ends. The status reports the ranges that remain.
 func (s *Service) runSecondCopies(ctx context.Context, journal *cluster.Journal) {
+	// Each handoff in the cluster is a new state, so only the changed records are read.
+	var previous *cluster.State
+	remaining := map[uint32]bool{}
 	recordRemaining := func(state *cluster.State) bool {
-		rangeCount := 0
-		for _, record := range state.Ranges {
+		for _, record := range state.ListChangedRanges(previous) {
+			delete(remaining, record.Index)
 			if record.Owner == journal.ID && tree.LacksSecondCopies(record.Root) {
-				rangeCount++
+				remaining[record.Index] = true
 			}
 		}
-		s.Diagnostics.RecordUnmigratedRanges(rangeCount)
-		return rangeCount > 0
+		previous = state
+		s.Diagnostics.RecordUnmigratedRanges(len(remaining))
+		return len(remaining) > 0
 	}
 	plan := func(*cluster.Journal) (flush.Maintenance, error) {
 		return flush.Maintenance{Maintenance: tree.Maintenance{AddsSecondCopies: true}}, nil
