@@ -33,7 +33,24 @@ func (s *session) newRangeGroup(position stamp.Stamp, listing *rangeListing) *ra
 	for _, stream := range listing.recreated {
 		group.selected[stream.ID], group.recreated[stream.ID] = newStreamMessage(stream), s.Log.takeStamp()
 	}
+	s.withholdPredecessors(group, slices.Concat(listing.selected, listing.recreated), position)
 	return group
+}
+
+// withholdPredecessors deselects those of streams whose mutations after position can belong to a deleted stream outside the
+// subscriber's prefixes, because a mutation has only an ID. It returns the others. The description of a successor selects that.
+func (s *session) withholdPredecessors(group *rangeGroup, streams []series.Stream, position stamp.Stamp) []series.Stream {
+	return slices.DeleteFunc(streams, func(stream series.Stream) bool {
+		if !s.selection.mayShareHiddenID(stream) || !s.Log.hasStreamDeletion(stream.ID, position) {
+			return false
+		}
+		if group.selected[stream.ID] != nil {
+			group.deleted[stream.ID] = group.selected[stream.ID]
+		}
+		delete(group.selected, stream.ID)
+		delete(group.recreated, stream.ID)
+		return true
+	})
 }
 
 // deselectRecreatedStreams removes those whose stamp is before position.

@@ -51,7 +51,11 @@ func (s *sender) selectMatchingStreams(ctx context.Context, group *rangeGroup, c
 	if err := s.loadStoredMetadata(ctx, candidates); err != nil {
 		return err
 	}
-	candidates = s.selection.omitHidden(candidates)
+	selectedCount := len(group.selected)
+	candidates = s.withholdPredecessors(group, s.selection.omitHidden(candidates), position)
+	if len(group.selected) < selectedCount {
+		s.builder.invalidateProjections()
+	}
 	if err := s.selectLaterDeletions(ctx, group, candidates, position); err != nil {
 		return err
 	}

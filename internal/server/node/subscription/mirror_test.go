@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/subscriber"
@@ -31,6 +32,7 @@ type testMirror struct {
 	filter  series.StreamFilter
 	cursor  string
 	content content
+	caller  security.Caller
 	// These hooks can be nil. onResponse follows the subscriber's receipt.
 	onRequest  func(*pb.SubscribeRequest)
 	onResponse func(*pb.SubscribeResponse)
@@ -78,7 +80,7 @@ func (m *testMirror) call(ctx context.Context, _ string, request *pb.SubscribeRe
 	if m.onRequest != nil {
 		m.onRequest(request)
 	}
-	return m.source.serve(ctx, request, func(response *pb.SubscribeResponse) error {
+	return m.source.serve(security.WithCaller(ctx, m.caller), request, func(response *pb.SubscribeResponse) error {
 		time.Sleep(time.Millisecond) // Each response becomes a batch.
 		err := consume(response)
 		if m.onResponse != nil {

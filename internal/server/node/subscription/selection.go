@@ -37,6 +37,11 @@ func (s *selection) omitHidden(streams []series.Stream) []series.Stream {
 	return slices.DeleteFunc(streams, func(stream series.Stream) bool { return !s.prefixes.Contains(stream.Name) })
 }
 
+// mayShareHiddenID reports whether a stream outside the prefixes can have the ID of stream before its creation, or after its deletion.
+func (s *selection) mayShareHiddenID(stream series.Stream) bool {
+	return len(s.prefixes) > 0 && stream.HasOwnID()
+}
+
 func (s *selection) matches(stream series.Stream) bool {
 	if len(s.ids) > 0 {
 		return s.ids[stream.ID]

@@ -37,10 +37,8 @@ func (s *session) advanceScan(ctx context.Context, scan *streamScan, state tree.
 	}
 	// An earlier catch-up can have repeated these deletions, and have ended before the points that follow them.
 	changes.CoverDeletionsAfter(scan.listing.versions.Committed)
-	reader, err := s.Trees.OpenStream(ctx, state, scan.id)
-	if series.HasCode(err, series.CodeNotFound) {
-		reader = s.Trees.OpenEmptyStream()
-	} else if err != nil {
+	reader, err := s.openVisibleStream(ctx, scan.stream.ToSeries(), state)
+	if err != nil {
 		return err
 	}
 	points, end, err := s.readChangedPoints(ctx, changes, reader.WithReadAhead(maxPoints), maxPoints)
@@ -54,6 +52,19 @@ func (s *session) advanceScan(ctx context.Context, scan *streamScan, state tree.
 	scan.remaining.Start, scan.pointCount, scan.heldPoints = end, scan.pointCount+len(points.Times), len(points.Times)
 	scan.needsSavedRoot = changes.DependsOnFlushes()
 	return nil
+}
+
+// openVisibleStream returns an empty reader if listed has been deleted, or replaced by a stream outside the subscriber's prefixes.
+func (s *session) openVisibleStream(ctx context.Context, listed series.Stream, state tree.RangeState) (*tree.Reader, error) {
+	reader, err := s.Trees.OpenStream(ctx, state, listed.ID)
+	stored := listed
+	if err == nil && s.selection.mayShareHiddenID(listed) {
+		stored, err = reader.Stream(ctx)
+	}
+	if series.HasCode(err, series.CodeNotFound) || err == nil && !s.selection.prefixes.Contains(stored.Name) {
+		return s.Trees.OpenEmptyStream(), nil
+	}
+	return reader, err
 }
 
 // openUndeliveredChanges omits the part of the inherited slices that the subscriber has from their former owner.
