@@ -1,6 +1,7 @@
 package series
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,8 +10,11 @@ import (
 // MaxSearchWords limits the distinct words of a search, each of which is compared with every stream.
 const MaxSearchWords = 64
 
-// phasePrefix starts the single word that "phase" and the following letter form.
-const phasePrefix = "phase "
+const (
+	// phasePrefix starts the single word that "phase" and the following letter form.
+	phasePrefix        = "phase "
+	phaseSuffixPattern = `([abc])(?:n|pm|pa|mag|ang|magnitude|angle)?(?:[^a-z]|$)`
+)
 
 var (
 	// spelledUnits has the symbols for which the name of a unit stands, in lower case.
@@ -18,8 +22,13 @@ var (
 		"volt": {"v", "kv", "vrms"}, "amp": {"a", "ka", "arms"}, "ampere": {"a", "ka", "arms"}, "hertz": {"hz"},
 		"watt": {"w", "kw", "mw"}, "degree": {"deg", "°"}, "radian": {"rad"},
 	}
-	// phasePattern finds the letter in channels such as VA, I_B.angle, VCPM and phaseA, in lower case.
-	phasePattern = regexp.MustCompile(`(?:^|[^a-z])(?:[viu]|ph|phase)?([abc])(?:n|pm|pa|mag|ang|magnitude|angle)?(?:[^a-z]|$)`)
+	// channelPatterns find the letter in channels such as VA, I_B.angle, VCPM and phaseA, in lower case.
+	// The first one that matches decides, so the phase of BUS_A_VB is b.
+	channelPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(?:^|[^a-z])(?:[viu]|ph|phase)[ _-]?` + phaseSuffixPattern), regexp.MustCompile(`(?:^|[^a-z])` + phaseSuffixPattern),
+	}
+	// spelledPhasePattern matches neither "phase angle" nor "phase current".
+	spelledPhasePattern = regexp.MustCompile(`phase[ _/-]?` + phaseSuffixPattern)
 )
 
 // SearchWords are the words of a search, in lower case.
@@ -52,22 +61,36 @@ func (w SearchWords) Validate() error {
 // The name of a unit also matches its symbols in the tag unit, and "phase a" a channel of that phase.
 func (w SearchWords) Matches(stream Stream) bool {
 	for _, word := range w {
-		if !containsWord(stream, word) && !isDescribedBy(stream, word) {
+		if letter, isPhase := strings.CutPrefix(word, phasePrefix); isPhase {
+			if !hasPhase(stream, letter) {
+				return false
+			}
+		} else if !containsWord(stream, word) && !hasSpelledUnit(stream, word) {
 			return false
 		}
 	}
 	return true
 }
 
-func isDescribedBy(stream Stream, word string) bool {
-	letter, isPhase := strings.CutPrefix(word, phasePrefix)
-	if !isPhase {
-		symbols := spelledUnits[strings.TrimSuffix(word, "s")]
-		return symbols != nil && slices.Contains(symbols, strings.ToLower(stream.Tags["unit"]))
+func hasSpelledUnit(stream Stream, word string) bool {
+	symbols := spelledUnits[strings.TrimSuffix(word, "s")]
+	return symbols != nil && slices.Contains(symbols, strings.ToLower(stream.Tags["unit"]))
+}
+
+func hasPhase(stream Stream, letter string) bool {
+	spellsPhase := func(text string) bool {
+		return slices.ContainsFunc(spelledPhasePattern.FindAllStringSubmatch(strings.ToLower(text), -1), func(match []string) bool { return match[1] == letter })
 	}
-	match := phasePattern.FindStringSubmatch(strings.ToLower(stream.Name[strings.LastIndexAny(stream.Name, "/:")+1:]))
-	return match != nil && match[1] == letter || strings.EqualFold(stream.Tags["phase"], letter) ||
-		slices.ContainsFunc([]string{"", "_", "-", "/"}, func(separator string) bool { return containsWord(stream, "phase"+separator+letter) })
+	name := stream.BaseName() // The digits of a UUID include the letters of phases.
+	if strings.EqualFold(stream.Tags["phase"], letter) || spellsPhase(name) || slices.ContainsFunc(slices.Collect(maps.Values(stream.Tags)), spellsPhase) {
+		return true
+	}
+	for _, pattern := range channelPatterns {
+		if match := pattern.FindStringSubmatch(strings.ToLower(name[strings.LastIndexAny(name, "/:")+1:])); match != nil {
+			return match[1] == letter
+		}
+	}
+	return false
 }
 
 // containsWord ignores tag keys: "frequency" would match every stream that has the tag nominal_frequency.

@@ -26,6 +26,12 @@ func TestSearchWords(t *testing.T) {
 		{"phase a", "bus-a/VB", "V", false},
 		{"phase a", "pmu/status", "", false},
 		{"phase a", "pmu/phase-a/voltage", "V", true},
+		{"phase a", "pmu/VB_phase_angle", "deg", false},
+		{"phase a", "pmu/VB Phase Angle", "deg", false},
+		{"phase c", "pmu/A phase current", "A", false},
+		{"phase a", "pmu/A phase current", "A", true},
+		{"phase a", "pmu/BUS_A_VB", "V", false},
+		{"phase b", "pmu/BUS_A_VB", "V", true},
 		{"phase", "pmu/phase", "deg", true},
 	} {
 		stream := series.Named(test.name)
