@@ -53,7 +53,12 @@ func (c *listSnapshotsCommand) Run(ctx context.Context) error {
 		snapshots, err := c.selectSnapshots(ctx, connection)
 		isMeasured := !c.Quick && (len(c.Names) > 0 || export.IsQuickToMeasure(snapshots))
 		if err == nil && isMeasured {
-			snapshots, err = connection.MeasureSnapshots(ctx, snapshots)
+			var measured []series.Snapshot
+			if measured, err = connection.MeasureSnapshots(ctx, snapshots); series.HasCode(err, series.CodeForbidden) {
+				isMeasured, err = false, nil // A token with prefixes sees no counts.
+			} else {
+				snapshots = measured
+			}
 		}
 		if err != nil {
 			return err

@@ -194,7 +194,8 @@ func (c *securedCluster) writeStreams(t *testing.T, streams []series.Stream, del
 // testPrefixes checks that no reply to a token depends on the streams outside its prefixes, and that no request changes them.
 func (c *securedCluster) testPrefixes(t *testing.T) {
 	ctx := t.Context()
-	restricted := c.openSession(t, c.runTokenCommand(t, "create", "sub7", "--scope", "read,write,delete", "--prefix", "grid/sub7", "--prefix", "north::"))
+	secret := c.runTokenCommand(t, "create", "sub7", "--scope", "read,write,delete", "--prefix", "grid/sub7", "--prefix", "north::")
+	restricted := c.openSession(t, secret)
 	probes, checks := listReadProbes(), c.listChecks(restricted)
 	require.ElementsMatch(t, access.ListFilteredPatterns(), slices.AppendSeq(slices.Collect(maps.Keys(probes)), maps.Keys(checks)),
 		"each filtered route needs a probe or a check")
@@ -234,6 +235,9 @@ func (c *securedCluster) testPrefixes(t *testing.T) {
 			})
 		}
 	}
+	list, err := c.runCommand(t, secret, "snapshot", "list")
+	require.NoError(t, err)
+	require.Regexp(t, `(?m)^current .* - +- +-$`, list)
 	for _, target := range []string{"GET /v1/status", "GET /metrics", "POST /v1/snapshots", "POST /v1/conflicts/prefer", "GET /v1/audit"} {
 		restricted.requireStatus(t, 403, target, "")
 	}
