@@ -37,6 +37,7 @@ var forbiddenObjects = regexp.MustCompile(`^(` + strings.Join([]string{
 	`(errgroup|semaphore|singleflight|os|server)\.\w+`,
 	`maphash\.MakeSeed`,
 	`task\.System`,
+	`security\.((New|Create|Add|Revoke)Token|ListTokens|(Open)?TokenStore|(Load)?Identity)`,
 	`transport\.(Dialer|ReceiveStream)`,
 	`tree\.(NewStore|NewPresenceCheck)`,
 }, "|") + `)$`)
