@@ -125,6 +125,12 @@ func checkEventList(page *tab, connection *client.Client) {
 	page.click("#events-tab")
 	page.waitForText("#event-title", "^2 sensors at 2020-09-13 12:26:50$")
 
+	for link, expected := range map[string]string{"relative_to=Mean": `^Relative_to="Mean"`, "side=Above": "side=Above, expected"} {
+		page.openFragment("events?prefix=sag/&" + link + frameBounds)
+		page.waitForText("#events .error", expected)
+	}
+	page.openFragment("events?prefix=sag/" + frameBounds)
+	page.waitForText("#events .summary", "^2 events")
 	page.enterText("#events [name=threshold]", "low")
 	page.waitForText("#events .error", `^Below="low"`)
 	page.waitForValue(`document.querySelector("#event-list").checkVisibility({visibilityProperty: true})`, "^false$")
@@ -200,6 +206,16 @@ func checkPowerDialog(page *tab, connection *client.Client) {
 	page.selectOption("#power-voltage", "VC")
 	page.click(`#power-dialog [value="apparent"]`)
 	page.waitForText("#explorer .legend .name", "\napparent power of VC and IC at load$")
+
+	for _, phase := range []string{"A", "B", "C"} {
+		writeFrames(page.T, connection, "load/Tie I"+phase+".magnitude", map[string]string{"unit": "A"}, 1, nil)
+		writeFrames(page.T, connection, "load/Tie I"+phase+".angle", map[string]string{"unit": "deg"}, 0, nil)
+	}
+	page.openFragment("explorer?stream=load/Tie+IB.magnitude" + frameBounds)
+	page.waitForText("#explorer .legend .name", "^load/Tie IB.magnitude$")
+	page.click(".add-power")
+	page.click(`#power-dialog [value="real"]`)
+	page.waitForText("#explorer .legend .name", "\nreal power of VA, VB, VC and Tie IA, Tie IB, Tie IC at load$")
 
 	writeFrames(page.T, connection, "bus/V_MAG", map[string]string{"unit": "V"}, 1, nil)
 	writeFrames(page.T, connection, "bus/V_ANG", map[string]string{"unit": "deg"}, 1, nil)

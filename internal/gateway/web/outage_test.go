@@ -16,7 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/gateway/web"
 )
 
-// stalledNode answers the status and the list of all streams, and holds every other query until its connection closes.
+// stalledNode answers the status, the list of all streams and a first list of devices, and holds every other query until its connection closes.
 type stalledNode struct {
 	url                      string
 	servingCount, queryCount atomic.Int64
@@ -38,6 +38,12 @@ func startStalledNode(t *testing.T) *stalledNode {
 		defer node.queryCount.Add(-1)
 		<-request.Context().Done()
 	})
+	mux.HandleFunc("/v1/devices", func(writer http.ResponseWriter, request *http.Request) {
+		if node.queryCount.Add(1) > 1 {
+			<-request.Context().Done()
+		}
+		fmt.Fprint(writer, `{"devices": [], "collectors": []}`)
+	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	node.url = server.URL
@@ -45,6 +51,11 @@ func startStalledNode(t *testing.T) *stalledNode {
 }
 
 func TestPageDuringAnOutage(t *testing.T) {
+	t.Run("StalledRefreshMarksTheResult", func(t *testing.T) {
+		page := openTab(t, startStalledNode(t).url+"/#devices")
+		page.waitForText("#devices .summary", "^0 devices")
+		page.waitForText("#devices .error", `^Waiting for the cluster\. This result is from 20[-\d :]+ UTC\.$`)
+	})
 	t.Run("StalledQueriesDoNotBlockTheStatus", func(t *testing.T) {
 		node := startStalledNode(t)
 		node.servingCount.Store(64)

@@ -106,9 +106,10 @@ func TestSignIn(t *testing.T) {
 		page.waitForText("#token-error", `"guest" has no group with a grant: .*visitors`)
 	})
 
-	page := openTab(t, pageURL+"#explorer?stream=grid/sub7/V", chromedp.IgnoreCertErrors)
+	page := openTab(t, pageURL+"#explorer?stream=grid/sub7/V&stream=grid/sub70/V", chromedp.IgnoreCertErrors)
 	page.signIn("ana+readers+writers")
 	page.waitForText(".readout", "max 7 .* 1 point$")
+	page.waitForText("#explorer-error", `"grid/sub70/V" is outside the prefixes`)
 	page.waitForText("#search-summary", "^2 streams$")
 	page.waitForValue(`[location.search, document.querySelector("dialog[open]"), document.querySelector("#cluster-tab").hidden].join()`, "^,,true$")
 	page.waitForCSVExport(`\.000000001Z,7\n$`)

@@ -23,10 +23,11 @@ export const createEventsView = () => new FleetView("events", loadEvents);
 
 /** @type {(fields: Fields, signal: AbortSignal) => Promise<Outcome>} */
 async function loadEvents(fields, signal) {
+  if (!["below", "above"].includes(fields.side)) throw new Error(`The link has side=${fields.side}, expected below or above.`);
   const { selection, streamCount, interval } = await resolveSelection(fields, signal);
   /** @type {{events: GridEvent[], warningMessages: string[]}} */
   const { events, warningMessages: warnings } = await fetchJson("events", {
-    ...selection, ...interval, [fields.side === "above" ? "above" : "below"]: fields.threshold, relative_to: fields.relative_to || [],
+    ...selection, ...interval, [fields.side]: fields.threshold, relative_to: fields.relative_to || [],
   }, signal);
   events.reverse();
 

@@ -104,8 +104,10 @@ export class Explorer {
       const { hasView, problems, ...state } = await decodeState(fragment, this.#state.streams, signal);
       if (signal.aborted || fragment !== location.hash) return;
       this.#update(state, true);
-      if (problems.length) this.#showActionError(problems.join(" "));
-      else if (!hasView) await this.#runAction(() => this.#revealData());
+      await this.#runAction(async () => {
+        if (!hasView) await this.#revealData();
+        this.#showActionError(problems.join(" "));
+      });
     } catch (error) {
       if (signal.aborted || fragment !== location.hash) return;
       getElement("explorer").ariaBusy = "false";

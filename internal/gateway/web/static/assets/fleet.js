@@ -5,11 +5,13 @@
 import { describeError, encodeParameters, isRetryable } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { fetchStreams } from "./queries.js";
-import { MILLISECOND, formatTime, parseTime, roundDown } from "./time.js";
+import { MILLISECOND, SECOND, formatTime, getNow, parseTime, roundDown } from "./time.js";
 
 const RETRY_DELAY_MS = 2000;
 // A repeated query waits at least this multiple of its own duration, which bounds the load of an open tab.
 const REFRESH_DELAY_FACTOR = 4;
+// In an outage, a query waits for a minute, or without limit if this node has stalled.
+const LATE_REFRESH_MS = 3000;
 
 /** @typedef {Record<string, string>} Fields The values of a view's form, by name. */
 
@@ -23,6 +25,7 @@ const REFRESH_DELAY_FACTOR = 4;
 export class FleetView {
   #request = new AbortController();
   #timer = 0;
+  #resultTime = 0n;
   /** The fragment whose final result is shown. It remains while the user visits other views. */
   #loadedFragment = "";
   /** @type {Fields} Those of the URL. The user may be editing the form during a refresh. */
@@ -64,7 +67,10 @@ export class FleetView {
     this.#form.reset();
     for (const field of this.#form.querySelectorAll("input, select")) {
       const control = /** @type {HTMLInputElement} */ (field);
-      control.value = parameters.get(control.name) ?? control.value;
+      const value = parameters.get(control.name) ?? control.value;
+      // The server refuses an unknown choice. Without its option, the query would silently lack the parameter.
+      if (field instanceof HTMLSelectElement && ![...field.options].some((option) => option.value === value)) field.add(new Option(value, value));
+      control.value = value;
     }
     getElement(`${this.#root.id}-tab`).setAttribute("href", location.hash);
     if (location.hash === this.#loadedFragment) return;
@@ -89,18 +95,28 @@ export class FleetView {
     if (document.hidden) return;
     const { signal } = (this.#request = new AbortController());
     const [fragment, startMs] = [location.hash, performance.now()];
+    const lateTimer = setTimeout(() => signal.aborted || this.#markOutdatedResult(), LATE_REFRESH_MS);
     let delayMs;
     try {
       const outcome = await this.#load(this.#fields, signal);
       this.#showOutcome(outcome, "", true);
+      this.#resultTime = getNow();
       if (outcome.refreshDelayMs) delayMs = Math.max(outcome.refreshDelayMs, REFRESH_DELAY_FACTOR * (performance.now() - startMs));
       else this.#loadedFragment = fragment;
     } catch (error) {
       if (signal.aborted) return;
       this.#showOutcome({ summary: "" }, describeError(error), false); // An outdated result would look like an answer.
       if (isRetryable(error)) delayMs = RETRY_DELAY_MS;
+    } finally {
+      clearTimeout(lateTimer);
     }
     if (delayMs) this.#timer = setTimeout(() => this.#reload(), delayMs);
+  }
+
+  #markOutdatedResult() {
+    if (!this.#root.classList.contains("loaded")) return;
+    const textContent = `Waiting for the cluster. This result is from ${formatTime(roundDown(this.#resultTime, SECOND))} UTC.`;
+    Object.assign(this.#error, { textContent, hidden: false });
   }
 
   /** @type {(outcome: Outcome, error: string, hasResult: boolean) => void} */

@@ -98,7 +98,7 @@ export async function decodeState(fragment, knownStreams, signal) {
       if (known) return known;
       return name === "quantity" ? await describeQuantity(value, signal) : (await fetchStreams({ [name]: value }, signal)).streams[0];
     } catch (error) {
-      if (!(error instanceof ApiError && ["not_found", "invalid", "too_large"].includes(error.code))) throw error;
+      if (!(error instanceof ApiError && ["not_found", "invalid", "too_large", "forbidden"].includes(error.code))) throw error;
       if (error.code === "not_found") unknownNames.push(value);
       else problems.push(`${describeError(error)}.`);
       return undefined;

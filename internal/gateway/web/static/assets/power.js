@@ -70,14 +70,18 @@ export async function fetchPhasors({ name }) {
   if (voltages.length === 0 || currents.length === 0) {
     throw new Error(`${getSensorName(name)} has no ${voltages.length ? "current" : "voltage"} phasor: a magnitude with its unit, and an angle with a matching name.`);
   }
-  return { sensor: getSensorName(name), voltages, currents };
+  return { name, voltages, currents };
 }
 
 /**
  * Asks for a voltage, a current and the kind of power. Returns the expression, or "" if the user cancels.
  * @param {Awaited<ReturnType<typeof fetchPhasors>>} phasors
  */
-export async function choosePower({ sensor, voltages: allVoltages, currents }) {
+export async function choosePower({ name: streamName, voltages: allVoltages, currents }) {
+  const sensor = getSensorName(streamName);
+  /** @param {Choice} choice */
+  const hasStream = ({ expressions }) =>
+    expressions.some((expression) => expression.includes(JSON.stringify(streamName)) || expression === JSON.stringify(streamName.replace(/\.\w+$/, "")));
   /** @param {Choice} voltage */
   const listCurrents = (voltage) => currents.filter(({ expressions }) => expressions.length === voltage.expressions.length);
   const voltages = allVoltages.filter((voltage) => listCurrents(voltage).length > 0);
@@ -86,10 +90,13 @@ export async function choosePower({ sensor, voltages: allVoltages, currents }) {
   const offerCurrents = () => {
     const voltage = getChoice("power-voltage", voltages);
     const matchingName = voltage.name.replace(/voltage/gi, "current").replace(/\b[VU]/gi, "I").toLowerCase();
-    setOptions("power-current", listCurrents(voltage), currents.find(({ name }) => name.toLowerCase() === matchingName));
+    const offered = listCurrents(voltage);
+    // A single current can be of another phase than the voltage, so only its name selects it.
+    const selected = offered.find((current) => current.expressions.length > 1 && hasStream(current)) ?? offered.find(({ name }) => name.toLowerCase() === matchingName);
+    setOptions("power-current", offered, selected);
   };
   getElement("power-title").textContent = `Power at ${sensor}`;
-  setOptions("power-voltage", voltages, voltages[0]);
+  setOptions("power-voltage", voltages, voltages.find(hasStream));
   getElement("power-voltage").onchange = offerCurrents;
   offerCurrents();
   const kind = await showDialog(getDialog("power-dialog"));
