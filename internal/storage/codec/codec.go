@@ -113,16 +113,8 @@ func DecodePart(block []byte, skipCount int, times []int64, values []float64) (p
 
 // VisitTimes calls visit with the times of block, which are valid only during that call. It does not check the values.
 func VisitTimes(block []byte, visit func(times []int64)) error {
-	work := workspaces.Get().(*workspace)
-	defer workspaces.Put(work)
-	input, header, count := work.openBlock(block)
-	if input.err == nil {
-		input.readTimes(header, work.deltas[:count])
-	}
-	if input.err == nil {
-		visit(work.deltas[:count])
-	}
-	return input.err
+	_, err := VisitTimesWithPrefix(block, visit)
+	return err
 }
 
 // openBlock returns a reader at the time column of block.
