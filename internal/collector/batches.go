@@ -1,20 +1,27 @@
 package collector
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 )
 
 // The devices form shards, whose batches are spread over the batch interval. A frame then waits only for the
-// reading and sending of its own shard. More shards would cost more messages. See journal/decisions/collector-cost.md.
+// reading and sending of its own shard. See journal/decisions/collector-cost.md.
 const (
-	minShardDeviceCount = 200
-	maxShardCount       = 5
+	minShardDeviceCount = 150
+	maxShardCount       = 10
+	// Without placement keys, each shard costs a message to every node.
+	maxUnkeyedShardCount = 4
+	shardPlanLifetime    = time.Second
 )
 
 // maxPollInterval bounds the time for which frames stay in the kernel's buffer, whatever the batch interval.
@@ -36,24 +43,44 @@ func (c *Collector) pollSockets(ctx context.Context, interval time.Duration) {
 	})
 }
 
+// planShards divides receivers so that the devices of one node are in few shards, and so take few messages.
+func (c *Collector) planShards(receivers []*c37118source.Receiver) [][]*c37118source.Receiver {
+	owners, shardLimit := make(map[*c37118source.Receiver]string, len(receivers)), maxShardCount
+	for _, r := range receivers {
+		if strings.Contains(r.GetDeviceName(), series.KeySeparator) {
+			owners[r] = c.options.Store.GetOwnerName(series.IDFromName(r.GetDeviceName() + "/"))
+		} else {
+			shardLimit = maxUnkeyedShardCount
+		}
+	}
+	sorted := slices.SortedStableFunc(slices.Values(receivers), func(a, b *c37118source.Receiver) int { return cmp.Compare(owners[a], owners[b]) })
+	shards := make([][]*c37118source.Receiver, min(max(len(sorted)/minShardDeviceCount, 1), shardLimit))
+	for index := range shards {
+		shards[index] = sorted[index*len(sorted)/len(shards) : (index+1)*len(sorted)/len(shards)]
+	}
+	return shards
+}
+
 // makeBatches moves the frames of each device from its socket to the spool once in each batch interval, until ctx ends.
 func (c *Collector) makeBatches(ctx context.Context, hasOutput task.Signal) {
 	var shards [maxShardCount]shardState
 	var running sync.WaitGroup
 	defer running.Wait()
-	dueAt := time.Now()
-	for {
-		receivers := c.devices.ListReceivers()
-		shardCount := min(max(len(receivers)/minShardDeviceCount, 1), maxShardCount)
+	var planned []*c37118source.Receiver
+	var plan [][]*c37118source.Receiver
+	var plannedAt time.Time
+	for dueAt := time.Now(); ; {
+		if receivers := c.devices.ListReceivers(); !slices.Equal(receivers, planned) || time.Since(plannedAt) >= shardPlanLifetime {
+			planned, plan, plannedAt = receivers, c.planShards(receivers), time.Now()
+		}
 		if time.Since(dueAt) > c.options.BatchInterval { // After a pause of this process, one batch has all frames.
 			dueAt = time.Now()
 		}
-		for index := range shardCount {
-			if dueAt = dueAt.Add(c.options.BatchInterval / time.Duration(shardCount)); !task.System.Sleep(ctx, time.Until(dueAt)) {
+		for index, members := range plan {
+			if dueAt = dueAt.Add(c.options.BatchInterval / time.Duration(len(plan))); !task.System.Sleep(ctx, time.Until(dueAt)) {
 				return
 			}
-			// Neighbors in the device file usually share a placement key, and so a message.
-			shard, members := &shards[index], receivers[index*len(receivers)/shardCount:(index+1)*len(receivers)/shardCount]
+			shard := &shards[index]
 			if shard.isBusy.Swap(true) {
 				continue
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/series"
 )
 
 func TestEachShardHasBatches(t *testing.T) {
@@ -28,6 +29,27 @@ func TestEachShardHasBatches(t *testing.T) {
 				require.Len(t, h.destination.getPoints(device.Name+"/PMU/status"), 20*step+20, device.Name)
 			}
 		}
+	})
+}
+
+func TestShardsFollowTheOwners(t *testing.T) {
+	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+		h := p.start(memfs.New(), newFakeDestination(), func(options *Options) {
+			options.Devices = nil
+			for index := range 5 * minShardDeviceCount {
+				options.Devices = append(options.Devices, newPipeDevice(fmt.Sprintf("key%d::pmu", index)))
+			}
+		})
+		shards, messageCount := h.planShards(h.devices.ListReceivers()), 0
+		for _, shard := range shards {
+			owners := map[string]bool{}
+			for _, r := range shard {
+				owners[h.destination.GetOwnerName(series.IDFromName(r.GetDeviceName()+"/PMU/status"))] = true
+			}
+			messageCount += len(owners)
+		}
+		require.Len(t, shards, 5)
+		require.Less(t, messageCount, 64+len(shards))
 	})
 }
 

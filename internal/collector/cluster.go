@@ -28,7 +28,7 @@ const (
 
 // Store is the database of a Collector. It needs only the scope write.
 type Store interface {
-	// Connect is called until it succeeds, and before any other method but ReportDevices.
+	// Connect is called until it succeeds, and before any other method but GetOwnerName and ReportDevices.
 	Connect(ctx context.Context) error
 	// ClaimStreams is a naming.ClaimFunc.
 	ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error)
@@ -36,6 +36,8 @@ type Store interface {
 	OpenStreams(streams []series.Stream) (WriteRunFunc, error)
 	// CombineWrites has the contract of (*client.Writer).CombineWrites.
 	CombineWrites(submit func())
+	// GetOwnerName returns the node that last owned a stream, or the empty string. It does no I/O.
+	GetOwnerName(id series.StreamID) string
 	// ReportDevices has the contract of (*client.Client).ReportDevices.
 	ReportDevices(ctx context.Context, report series.CollectorReport) error
 }
@@ -125,6 +127,14 @@ func (c *Cluster) OpenStreams(streams []series.Stream) (WriteRunFunc, error) {
 
 // CombineWrites implements Store.
 func (c *Cluster) CombineWrites(submit func()) { c.writer.CombineWrites(submit) }
+
+// GetOwnerName implements Store.
+func (c *Cluster) GetOwnerName(id series.StreamID) string {
+	if !c.isConnected.Load() {
+		return ""
+	}
+	return c.client.OwnerOf(id).Node
+}
 
 // ReportDevices implements Store.
 func (c *Cluster) ReportDevices(ctx context.Context, report series.CollectorReport) error {

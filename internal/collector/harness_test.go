@@ -70,6 +70,10 @@ func (d *fakeDestination) Connect(context.Context) error { return nil }
 
 func (d *fakeDestination) CombineWrites(submit func()) { submit() }
 
+func (d *fakeDestination) GetOwnerName(id series.StreamID) string {
+	return fmt.Sprint(series.RangeOf(id, 64))
+}
+
 func (d *fakeDestination) ReportDevices(context.Context, series.CollectorReport) error { return nil }
 
 func (d *fakeDestination) ClaimStreams(_ context.Context, streams []series.Stream) (stored []*series.Stream, _ error) {
