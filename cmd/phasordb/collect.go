@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,6 +26,13 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/series"
+)
+
+// Frames leave garbage, and each collection scans the state of all devices. An allocation that is never
+// touched raises the heap goal, and so halves that cost. See journal/decisions/collector-cost.md.
+const (
+	garbageBytesPerDevice = 96 << 10
+	maxGarbageBytes       = 192 << 20
 )
 
 type collectCommand struct {
@@ -64,6 +72,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("open the spool (--spool-dir): %w", err)
 	}
 	defer spool.Close()
+	defer runtime.KeepAlive(make([]byte, min(len(devices)*garbageBytesPerDevice, maxGarbageBytes)))
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	cluster := c.newCluster(logger)
 	cluster.DeviceCount = len(devices)
