@@ -92,6 +92,8 @@ func listExpensiveRequests(backupURL string) []expensiveRequest {
 		{"POST /v1/backups", "", `{"destination":"` + backupURL + `"}`, 1},
 		{"DELETE /v1/snapshots/{name}", "", "", 1},
 		{"GET /v1/audit", "", "", 16},
+		{"GET /v1/devices", "", "", 8},
+		{"DELETE /v1/collectors", "name=retired", "", 1},
 		{"GET /v1/status", "", "", 64},
 		{"GET /v1/openapi.yaml", "", "", 64},
 		{"GET /ping", "", "", 64},
@@ -178,11 +180,20 @@ func TestExpensiveRequestsToEveryEndpointDoNotStarveLiveWrites(t *testing.T) {
 	}
 	clustertest.WriteRun(t, s.client, series.MakeRunID(1, 0), "repeated", times, make([]float64, len(times)))
 	clustertest.WriteRun(t, s.client, repeatedRun, "repeated", times, slices.Repeat([]float64{1}, len(times)))
+	report := series.CollectorReport{Name: "retired"}
+	for index := range 20_000 {
+		report.Devices = append(report.Devices, series.DeviceHealth{Name: fmt.Sprint("pmu", index), State: series.DeviceOK})
+	}
+	require.NoError(t, s.client.ReportDevices(t.Context(), report))
+	collectorDownAt := time.Now().Add(3 * series.DeviceReportInterval)
 	takeMaxDuration := startLiveWrites(t, s.client)
 	url := s.cluster.Processes(localcluster.RoleNode)[0].HTTPURL
 	for _, request := range requests {
 		if request.route == deleteScanRoute {
 			request.route = strings.Replace(request.route, "{name}", s.createScan(t, "stream=tall").Snapshot, 1)
+		}
+		if request.route == "DELETE /v1/collectors" {
+			time.Sleep(time.Until(collectorDownAt))
 		}
 		start := time.Now()
 		var clients errgroup.Group
