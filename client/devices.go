@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
@@ -75,7 +76,7 @@ func (c *Client) ListDevices(ctx context.Context, filter series.DeviceFilter) (*
 		}
 		if len(response.Json) > 0 {
 			list := new(series.DeviceList)
-			return list, json.Unmarshal(response.Json, list)
+			return list, admission.RunInClass(ctx, admission.Bulk, func(context.Context) error { return json.Unmarshal(response.Json, list) })
 		}
 		if !task.System.Sleep(ctx, devicePollInterval) {
 			return nil, series.Errorf(series.CodeUnavailable, "the owner of range 0 still waits for the reports of the collectors: %w", ctx.Err())

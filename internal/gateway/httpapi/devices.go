@@ -2,9 +2,14 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
@@ -23,8 +28,16 @@ func (a *api) handleListDevices(response http.ResponseWriter, request *http.Requ
 		return err
 	}
 	list, err := a.client.ListDevices(request.Context(), filter)
+	if err != nil {
+		return err
+	}
+	var document []byte
+	err = admission.RunInClass(request.Context(), admission.Bulk, func(context.Context) (err error) {
+		document, err = json.Marshal(list)
+		return err
+	})
 	if err == nil {
-		httpreply.WriteJSON(response, http.StatusOK, list)
+		httpreply.WriteJSON(response, http.StatusOK, jsontext.Value(document))
 	}
 	return err
 }

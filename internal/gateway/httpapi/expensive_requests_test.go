@@ -192,7 +192,7 @@ func TestExpensiveRequestsToEveryEndpointDoNotStarveLiveWrites(t *testing.T) {
 		if request.route == deleteScanRoute {
 			request.route = strings.Replace(request.route, "{name}", s.createScan(t, "stream=tall").Snapshot, 1)
 		}
-		if request.route == "DELETE /v1/collectors" {
+		if request.route == "GET /v1/devices" {
 			time.Sleep(time.Until(collectorDownAt))
 		}
 		start := time.Now()

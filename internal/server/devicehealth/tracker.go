@@ -15,6 +15,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
@@ -322,6 +323,9 @@ func (t *Tracker) ListDevices(ctx context.Context, request *pb.ListDevicesReques
 	if err != nil || current.summary.GetAwaitsReports() {
 		return &pb.ListDevicesResponse{}, err
 	}
-	document, err := current.encodeList(request, newAccessCheck(ctx))
-	return &pb.ListDevicesResponse{Json: document}, err
+	response := new(pb.ListDevicesResponse)
+	return response, admission.RunInClass(ctx, admission.Bulk, func(ctx context.Context) (err error) {
+		response.Json, err = current.encodeList(request, newAccessCheck(ctx))
+		return err
+	})
 }
