@@ -44,9 +44,9 @@ func fillFleetFrame(values []float64, device int, index, rate int64) {
 	}
 }
 
-// startFleet writes the frames of each device in batches, as a collector does, until the benchmark ends.
-func startFleet(b *testing.B, rate int64) *fixture {
-	f := startFixture(b, localcluster.Config{NodeCount: 2, CoordinatorCount: 1})
+// startFleet writes the frames of each device in batches, as a collector does, until stop is called or the benchmark ends.
+func startFleet(b *testing.B, rate int64) (f *fixture, stop func()) {
+	f = startFixture(b, localcluster.Config{NodeCount: 2, CoordinatorCount: 1})
 	var sets []*client.StreamSet
 	for device := range fleetDeviceCount {
 		prefix := getFleetPrefix(device)
@@ -64,9 +64,10 @@ func startFleet(b *testing.B, rate int64) *fixture {
 	}
 	require.NoError(b, f.writer.Flush(b.Context()))
 	var group sync.WaitGroup
-	group.Go(func() { writeFleet(b.Context(), sets, rate) })
+	ctx, stop := context.WithCancel(b.Context())
+	group.Go(func() { writeFleet(ctx, sets, rate) })
 	b.Cleanup(group.Wait)
-	return f
+	return f, stop
 }
 
 func writeFleet(ctx context.Context, sets []*client.StreamSet, rate int64) {
@@ -126,7 +127,8 @@ func BenchmarkPublish(b *testing.B) {
 	const outputCount, wait = 4, 500 * time.Millisecond
 	for _, rate := range []int64{30, 60, 120} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
-			f, address, content := startFleet(b, rate), testport.ReserveAddress(b), ""
+			f, _ := startFleet(b, rate)
+			address, content := testport.ReserveAddress(b), ""
 			for output := range outputCount {
 				content += fmt.Sprintf("[[output]]\nid_code = %d\nlisten = %q\nrate = %d\nconfig_frame = 3\nprefixes = ['fleet/%d/']\n", output+1, address, rate, output)
 			}
@@ -191,10 +193,11 @@ store = "{prefix}power"
 func BenchmarkRules(b *testing.B) {
 	for _, rate := range []int64{30, 60, 120} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
-			f, hook := startFleet(b, rate), startWebhook(b)
+			f, stopFleet := startFleet(b, rate)
+			hook := startWebhook(b)
 			rules := f.startMeasuredCommand(b, "rules", writeFile(b, fmt.Sprintf(fleetRules, hook.URL)))
-			rules.waitForLog(b, `backlog","count":0`)
-			time.Sleep(warmUpDuration)
+			rules.waitForLog(b, "evaluating alarms")
+			time.Sleep(2 * warmUpDuration) // The derived streams compute their history meanwhile.
 			start := time.Now()
 			rules.measureUsage(b)
 			end := time.Now()
@@ -223,6 +226,7 @@ func BenchmarkRules(b *testing.B) {
 				delays = append(delays, now.Sub(time.Unix(0, point.Time)))
 			}
 			reportDelays(b, delays, "derived")
+			stopFleet()
 			for device := 0; device < fleetDeviceCount; device += 50 {
 				expected, err := f.queryQuantity(b, fmt.Sprintf(`real_power("%sP0", "%[1]sP1")`, getFleetPrefix(device)), 0)
 				require.NoError(b, err)
