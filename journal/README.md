@@ -111,6 +111,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [An unconfirmed configuration is assumed, and checked later](decisions/collector-confirmation.md)
 - [Buffering in the collector](decisions/collector-buffer.md)
 - [A device whose clock goes back](decisions/clock-jumps.md)
+- [A live C37.118 frame is sent after a fixed wait](decisions/c37118-output.md)
+- [Rules evaluate live data from memory, and query everything else](decisions/rules.md)
 - [Names of stations](decisions/station-names.md)
 - [Text and file formats](decisions/text-and-file-formats.md)
 - [Ambiguous and damaged files](decisions/ambiguous-and-damaged-files.md)

@@ -14,7 +14,7 @@ Tags cause no event, so the rules are planned again each minute, and a hash of t
 
 ## Where the points come from
 
-All figures are single runs of `BenchmarkRules` at 30 Hz, on the machine described below, whose load varied.
+The figures are from one or two runs of `BenchmarkRules` at 30 Hz, on the machine described below, whose load varied.
 
 | Version | Result |
 | --- | --- |
