@@ -32,6 +32,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Connection storms](decisions/connection-storms.md)
 - [The cost of a point in `peer`](decisions/cost-of-a-point.md)
 - [Placement keys, and the cost of the write path](decisions/locality.md)
+- [The cost of `grid`, and of a thousand small collectors](decisions/cost-of-grid.md)
+- [The cost of an idle cluster](decisions/idle-cost.md)
 - [96 M points/s, and 256 nodes](decisions/scale.md)
 
 ### Load and memory

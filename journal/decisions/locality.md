@@ -69,6 +69,8 @@ makes the nodes flush every 8 s. In a profile of a sixteenth of `grid`, flushes 
   and apply only to groups of 32 writers, so they delay no light load.
 - The effect of the last row on CPU time was within the noise. Sending the hello with the upgrade saves one of five round trips to a successor, and was not timed.
 
+[The cost of `grid`](cost-of-grid.md) continues this with runs at the full size.
+
 ## Wrong guesses, and what was not built
 
 - The first comparison of the postponed reads, on 16 nodes, showed no gain. It saturated the CPUs, and a saturated process is never woken.
