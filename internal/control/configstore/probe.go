@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
@@ -68,33 +67,6 @@ func (s *Store) GetMemberStatus(ctx context.Context, index int) (*etcdserverpb.S
 // WaitForQuorum returns once a linearizable read succeeds, whether or not a cluster exists.
 func (s *Store) WaitForQuorum(ctx context.Context) error {
 	return s.pool.retryAdvisory(ctx, "read from the config store", checkQuorum)
-}
-
-// WaitForMajority is WaitForQuorum, but also returns once a majority of the members names the same leader.
-// That takes one round trip, even if the leader has just failed and they are about to elect another.
-func (s *Store) WaitForMajority(ctx context.Context) error {
-	members := s.pool.members
-	waitContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s.scheduler.Go(func() {
-		leaders := task.StartCalls(s.scheduler, len(members), func(index int) uint64 {
-			if status, _ := s.GetMemberStatus(waitContext, index); !status.GetIsLearner() && !s.pool.isDiverged(index) {
-				return status.GetLeader()
-			}
-			return 0
-		})
-		followerCounts := map[uint64]int{}
-		for range members {
-			// A single endpoint can be one member of several.
-			if _, leader := leaders.Next(); leader != 0 {
-				if followerCounts[leader]++; followerCounts[leader] >= max(cluster.Majority(len(members)), 2) {
-					cancel()
-				}
-			}
-		}
-	})
-	_ = s.WaitForQuorum(waitContext) // It fails only when waitContext ends.
-	return ctx.Err()
 }
 
 // IsLoaded reports whether Snapshot may be called.

@@ -48,6 +48,8 @@ type Config struct {
 	QuotaBytes int64
 	// OnLeaderChange is called whenever the member learns of a new leader.
 	OnLeaderChange func()
+	// OnStart, unless nil, receives a function that reports whether the started member reaches a majority of the voters.
+	OnStart func(reachVoters func(context.Context) bool)
 
 	// supervisor is nil unless StartSupervised runs the member.
 	supervisor *supervisor
@@ -160,6 +162,9 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory) })
 	go monitor.run(ctx, config.OnLeaderChange)
 	go monitor.avoidSlowLeadership(ctx)
+	if config.OnStart != nil {
+		config.OnStart(monitor.voters.reachMajority)
+	}
 	return stop, nil
 }
 

@@ -94,12 +94,12 @@ func (m *leaderMonitor) run(ctx context.Context, onChange func()) {
 func (m *leaderMonitor) startProbes(termContext context.Context, leader *membership.Member, getReadTimeout func() time.Duration) {
 	m.resetReadTimes()
 	var once sync.Once
-	suspectLeader := func(suspicionContext context.Context, suspect *atomic.Uint64, reason string) {
+	suspectLeader := func(suspicionContext context.Context, pingedAt time.Time, suspect *atomic.Uint64, reason string) {
 		suspect.Store(uint64(leader.ID))
 		defer suspect.CompareAndSwap(uint64(leader.ID), 0)
-		if suspectedAt := time.Now(); m.waitForAgreement(suspicionContext, leader.ID) {
+		if m.waitForAgreement(suspicionContext, leader.ID) {
 			go once.Do(func() {
-				candidates := m.listCandidates(termContext, leader.ID, suspectedAt)
+				candidates := m.listCandidates(termContext, leader.ID, pingedAt)
 				m.campaigner.replaceLeader(termContext, leader.ID, candidates, m.voters.getTiming(leader.ID), reason)
 			})
 		}
@@ -107,12 +107,13 @@ func (m *leaderMonitor) startProbes(termContext context.Context, leader *members
 	}
 	go func() {
 		if m.waitForExit(termContext, leader.PeerURLs[0]) {
-			suspectLeader(termContext, &m.exitedLeader, exitReason)
+			suspectLeader(termContext, time.Now(), &m.exitedLeader, exitReason)
 		}
 	}()
 	go task.System.Repeat(termContext, retryDelay, func() {
-		if readContext := m.startRead(termContext); m.isReadLate(readContext, getReadTimeout()+m.getDistanceAllowance(leader.ID)) {
-			suspectLeader(readContext, &m.lateLeader, silenceReason)
+		readContext := m.startRead(termContext)
+		if pingedAt, isLate := m.isReadLate(readContext, getReadTimeout()+m.getDistanceAllowance(leader.ID)); isLate {
+			suspectLeader(readContext, pingedAt, &m.lateLeader, silenceReason)
 		}
 	})
 }
@@ -155,12 +156,12 @@ func (m *leaderMonitor) waitForSuspicion(ctx context.Context, followerID, leader
 }
 
 // listCandidates returns the survivors in the order of their campaigns. It omits those before this member
-// that have not answered since suspectedAt, because they have probably failed together with leader.
-func (m *leaderMonitor) listCandidates(termContext context.Context, leader types.ID, suspectedAt time.Time) []types.ID {
+// that have not answered since pingedAt, because they have probably failed together with leader.
+func (m *leaderMonitor) listCandidates(termContext context.Context, leader types.ID, pingedAt time.Time) []types.ID {
 	survivors := listSurvivors(m.server, leader)
-	isSilent := func(id types.ID) bool { return id < m.server.MemberID() && !m.voters.hasAnswered(id, suspectedAt) }
+	isSilent := func(id types.ID) bool { return id < m.server.MemberID() && !m.voters.hasAnswered(id, pingedAt) }
 	if slices.ContainsFunc(survivors, isSilent) {
-		task.System.Sleep(termContext, m.voters.getTiming(leader).RoundTrip+answerTimeout-time.Since(suspectedAt))
+		task.System.Sleep(termContext, m.voters.getTiming(leader).RoundTrip+answerTimeout-time.Since(pingedAt))
 	}
 	return slices.DeleteFunc(survivors, isSilent)
 }

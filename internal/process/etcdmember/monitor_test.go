@@ -31,6 +31,7 @@ type testMember struct {
 	syncDelay atomic.Int64
 	// isExitReported makes it take its leader for exited.
 	isExitReported chan struct{}
+	reachVoters    func(context.Context) bool
 }
 
 func newTestMember(t *testing.T) *testMember {
@@ -51,6 +52,7 @@ func startTestMembers(t *testing.T, electionTimeout time.Duration) []*testMember
 		config.Peers[config.Name] = member.proxy.Address()
 		member.proxy.ForwardTo(config.PeerListen)
 		config.ElectionTimeout, config.diskMeter = electionTimeout, newDelayedMeter(&member.syncDelay)
+		config.OnStart = func(reachVoters func(context.Context) bool) { member.reachVoters = reachVoters }
 		config.waitForExit = func(ctx context.Context, _ string) bool { return task.System.Wait(ctx, member.isExitReported) }
 	}
 	var starts errgroup.Group
@@ -88,6 +90,7 @@ func TestLeaderWhoseMessagesAreLateIsReplacedUnlessAllDisksAreSlow(t *testing.T)
 
 func TestExitOfTheLeaderNeedsTheAgreementOfAMajority(t *testing.T) {
 	members := startTestMembers(t, testElectionTimeout)
+	require.Eventually(t, func() bool { return members[1].reachVoters(t.Context()) }, 45*time.Second, retryDelay)
 	// That extends its read timeout, so that it does not agree because the machine's load has delayed a read.
 	members[2].syncDelay.Store(int64(testReadTimeout))
 	close(members[1].isExitReported)

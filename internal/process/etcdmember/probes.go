@@ -51,14 +51,16 @@ func (m *leaderMonitor) getDistanceAllowance(leader types.ID) time.Duration {
 }
 
 // isReadLate returns true once a read has taken timeout, and longer than this member's own disk explains.
-// If all disks are slow, an election only adds syncs.
-func (m *leaderMonitor) isReadLate(readContext context.Context, timeout time.Duration) bool {
+// If all disks are slow, an election only adds syncs. It pings the voters after half of timeout, and returns that time.
+func (m *leaderMonitor) isReadLate(readContext context.Context, timeout time.Duration) (pingedAt time.Time, isLate bool) {
 	startTime := time.Now()
 	if !task.System.Sleep(readContext, timeout/2) {
-		return false
+		return pingedAt, false
 	}
+	pingedAt = time.Now()
+	go m.voters.reachMajority(readContext)
 	timeout = max(timeout, syncsPerRead*m.meter.measureLatency())
-	return task.System.Sleep(readContext, timeout-time.Since(startTime)) && readContext.Err() == nil
+	return pingedAt, task.System.Sleep(readContext, timeout-time.Since(startTime)) && readContext.Err() == nil
 }
 
 // waitForExit returns true when a listener that accepted a connection refuses the next, and false if ctx ends first.

@@ -3,8 +3,10 @@ package etcdmember
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,6 +25,7 @@ type voterLinks struct {
 	// server is set before run.
 	server    *etcdserver.EtcdServer
 	clientTLS *tls.Config
+	isStopped atomic.Bool
 
 	mutex      sync.Mutex
 	links      map[types.ID]*voterLink
@@ -47,19 +50,14 @@ func (v *voterLinks) run(ctx context.Context) {
 		var pings sync.WaitGroup
 		for _, id := range ids {
 			pings.Go(func() {
-				pingContext, cancel := context.WithTimeout(ctx, slowRequestTimeout)
-				defer cancel()
-				link, err := v.openLink(pingContext, id)
-				if err == nil {
-					_, err = v.fetchSuspect(pingContext, link)
-				}
-				if err != nil {
+				if v.ping(ctx, id) != nil {
 					v.closeLinks(func(other types.ID) bool { return other == id })
 				}
 			})
 		}
 		pings.Wait()
 	}
+	v.isStopped.Store(true)
 	v.closeLinks(func(types.ID) bool { return true })
 }
 
@@ -75,11 +73,14 @@ func (v *voterLinks) closeLinks(isSelected func(types.ID) bool) {
 }
 
 // openLink does not wait for the connection.
-func (v *voterLinks) openLink(ctx context.Context, id types.ID) (*voterLink, error) {
+func (v *voterLinks) openLink(id types.ID) (*voterLink, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if err := ctx.Err(); err != nil || v.links[id] != nil {
-		return v.links[id], err
+	if v.isStopped.Load() {
+		return nil, net.ErrClosed
+	}
+	if link := v.links[id]; link != nil {
+		return link, nil
 	}
 	client, err := dialMember(v.server.Cluster().Member(id), v.clientTLS)
 	if err != nil {
@@ -107,7 +108,7 @@ func (v *voterLinks) fetchSuspect(ctx context.Context, link *voterLink) (types.I
 func (v *voterLinks) isAgreeing(ctx context.Context, id, leader types.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	link, err := v.openLink(ctx, id)
+	link, err := v.openLink(id)
 	if err != nil {
 		return false
 	}
@@ -116,6 +117,32 @@ func (v *voterLinks) isAgreeing(ctx context.Context, id, leader types.ID) bool {
 	}
 	status, err := etcdserverpb.NewMaintenanceClient(link.client.ActiveConnection()).Status(ctx, new(etcdserverpb.StatusRequest))
 	return err == nil && status.Leader == 0
+}
+
+// reachMajority reports whether this member has a leader, which may have just failed, and a majority of the voters answers it.
+func (v *voterLinks) reachMajority(ctx context.Context) bool {
+	if v.isStopped.Load() || v.server.Leader() == 0 {
+		return false
+	}
+	others := listSurvivors(v.server, v.server.MemberID())
+	answers := task.StartCalls(task.System, len(others), func(index int) error { return v.ping(ctx, others[index]) })
+	missingCount := cluster.Majority(len(others)+1) - 1
+	for remainingCount := len(others); missingCount > 0 && remainingCount > 0; remainingCount-- {
+		if _, err := answers.Next(); err == nil {
+			missingCount--
+		}
+	}
+	return missingCount == 0
+}
+
+func (v *voterLinks) ping(ctx context.Context, id types.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
+	defer cancel()
+	link, err := v.openLink(id)
+	if err == nil {
+		_, err = v.fetchSuspect(ctx, link)
+	}
+	return err
 }
 
 // hasAnswered reports whether a voter has answered since startTime.
@@ -155,7 +182,7 @@ func (v *voterLinks) getCommitDistance() time.Duration {
 func (v *voterLinks) fetchLatency(ctx context.Context, id types.ID) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	link, err := v.openLink(ctx, id)
+	link, err := v.openLink(id)
 	if err != nil {
 		return 0
 	}

@@ -2,6 +2,7 @@ package roles
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -33,6 +34,7 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 	config.Coordinator.Address = env.Address
 	config.Coordinator.Location = env.Location
 	takeovers := &takeoverTimer{startTimes: map[cluster.JournalID]time.Time{}}
+	var reachVoters atomic.Pointer[func(context.Context) bool]
 	component := coordinator.New(coordinator.Dependencies{
 		Scheduler:       task.System,
 		Network:         peer.NewNetwork(env.Dialer),
@@ -47,12 +49,17 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 			takeovers.measureTakeovers(ctx, store)
 		},
 		OnDirectSeal: takeovers.recordStart,
+		ReachVoters: func(ctx context.Context) bool {
+			reach := reachVoters.Load()
+			return reach != nil && (*reach)(ctx)
+		},
 	}, config.Coordinator)
 	env.ExportMetrics(func(samples server.Samples) {
 		collectCoordinatorMetrics(ctx, samples, component.GetController(), env.Dialer)
 	})
 	if config.Etcd != nil {
 		config.Etcd.OnLeaderChange = component.RetryConfigStoreRequests
+		config.Etcd.OnStart = func(reach func(context.Context) bool) { reachVoters.Store(&reach) }
 		stopEtcd, err := etcdmember.StartSupervised(ctx, *config.Etcd, etcdmember.Identity{Address: env.Address, Location: env.Location}, env.Policy, stop)
 		if err != nil {
 			return err

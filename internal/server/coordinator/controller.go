@@ -24,7 +24,7 @@ type configStore interface {
 	Follow(context.Context, func(*cluster.State))
 	Update(context.Context, cluster.Decision) (*cluster.State, error)
 	Commit(context.Context, *cluster.State, []cluster.Step) error
-	WaitForMajority(context.Context) error
+	WaitForQuorum(context.Context) error
 	ProbeCommit(context.Context) error
 }
 
@@ -44,7 +44,7 @@ func startController(ctx context.Context, dependencies Dependencies, store *conf
 	groups := group.Client{Scheduler: scheduler, Network: network}
 	sealer := &sealer{
 		scheduler: scheduler, store: store, groups: groups, proposals: proposals, onDirectSeal: dependencies.OnDirectSeal,
-		majority: &majorityProbe{scheduler: scheduler, store: store},
+		majority: &majorityProbe{scheduler: scheduler, store: store, reachVoters: dependencies.ReachVoters},
 	}
 	detector := newDetector(scheduler, network, store, sealer)
 	controller := &Controller{store: store, detector: detector}

@@ -25,6 +25,8 @@ type Dependencies struct {
 	OpenConfigStore func() (*configstore.Store, error)
 	// OnLoad, unless nil, runs as a task for each loaded Store. ctx ends before that is closed.
 	OnLoad func(ctx context.Context, store *configstore.Store)
+	// ReachVoters, unless nil, reports whether a majority of etcd's voters answers the embedded member.
+	ReachVoters func(context.Context) bool
 	// OnDirectSeal, unless nil, is called at the start of a seal that the state shows only once it has ended.
 	OnDirectSeal func(cluster.JournalID)
 }

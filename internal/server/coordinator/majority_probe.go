@@ -22,6 +22,8 @@ const (
 type majorityProbe struct {
 	scheduler task.Scheduler
 	store     configStore
+	// reachVoters may be nil. Unlike a read, it does not wait for the election that follows the loss of a site.
+	reachVoters func(context.Context) bool
 
 	mutex sync.Mutex
 	// previous has ended, and precedes prepared. Both may be nil.
@@ -38,9 +40,19 @@ type majorityCheck struct {
 func (p *majorityProbe) startCheck(ctx context.Context) *majorityCheck {
 	check := &majorityCheck{startedAt: p.scheduler.Now(), done: make(chan struct{})}
 	p.scheduler.Go(func() {
-		ctx, cancel := p.scheduler.WithTimeout(ctx, quorumTimeout)
+		timeoutContext, cancel := p.scheduler.WithTimeout(ctx, quorumTimeout)
 		defer cancel()
-		check.err = p.store.WaitForMajority(ctx)
+		readContext, endRead := context.WithCancel(timeoutContext)
+		defer endRead()
+		if p.reachVoters != nil {
+			p.scheduler.Go(func() {
+				if p.reachVoters(readContext) {
+					endRead()
+				}
+			})
+		}
+		_ = p.store.WaitForQuorum(readContext) // It fails only when readContext ends.
+		check.err = timeoutContext.Err()
 		close(check.done)
 	})
 	return check

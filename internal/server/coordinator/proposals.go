@@ -34,6 +34,7 @@ func (p *endProposals) runSeal(id cluster.JournalID, seal func() (cluster.Decisi
 	p.mutex.Lock()
 	p.runningSealCount++
 	p.mutex.Unlock()
+	startedAt := p.scheduler.Now()
 	decide, err := seal()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -45,7 +46,9 @@ func (p *endProposals) runSeal(id cluster.JournalID, seal func() (cluster.Decisi
 	if p.runningSealCount == 0 {
 		p.isReady.Notify()
 	} else {
-		p.scheduler.AfterFunc(maxProposalDelay, p.isReady.Notify)
+		// Between sites, another seal can need one more round trip to copy its tail, and a further commit needs two.
+		roundTrip := min(p.scheduler.Since(startedAt).Abs(), cluster.MaxSiteRoundTrip)
+		p.scheduler.AfterFunc(maxProposalDelay+roundTrip, p.isReady.Notify)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ type slowConfigStore struct {
 	scheduler task.Scheduler
 }
 
-func (s slowConfigStore) WaitForMajority(ctx context.Context) error {
+func (s slowConfigStore) WaitForQuorum(ctx context.Context) error {
 	s.scheduler.Sleep(ctx, slowReadTime)
 	return ctx.Err()
 }
@@ -41,4 +41,20 @@ func TestSlowConfigStoreDropsOnlyTheSealOfANodeThatHasRecovered(t *testing.T) {
 		require.False(t, c.store.Snapshot().IsOpen(1))
 		require.True(t, c.store.Snapshot().IsOpen(2))
 	})
+}
+
+func TestSealWaitsForNoReadIfTheVotersAnswer(t *testing.T) {
+	for _, areVotersReached := range []bool{true, false} {
+		runTest(t, func(t taskT, c *testCluster) {
+			probe := &majorityProbe{
+				scheduler: c.scheduler, store: slowConfigStore{c.store, c.scheduler},
+				reachVoters: func(ctx context.Context) bool { return c.scheduler.Sleep(ctx, probeInterval) && areVotersReached },
+			}
+			probe.prepareCheck(t.Context())
+			c.advanceTime(probeInterval)
+			decidedAt := c.scheduler.Now()
+			require.True(t, probe.waitForMajority(t.Context()))
+			require.Equal(t, areVotersReached, c.scheduler.Since(decidedAt) == 0)
+		})
+	}
 }
