@@ -22,6 +22,8 @@ type Client struct {
 	Network   peer.Network
 	// Site, if not empty, is that of the caller. A SliceReader prefers its replicas.
 	Site cluster.Location
+	// IsSilent, unless nil, selects replicas that a SliceReader asks last.
+	IsSilent func(cluster.ReplicaID) bool
 }
 
 // callMembers calls all members at once, and returns as soon as check accepts

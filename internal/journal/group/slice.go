@@ -103,7 +103,8 @@ func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*
 	for offset := range members {
 		member := members[(int(index)+offset)%len(members)]
 		switch {
-		case member.Rebuilding || member.IsExcluded || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty:
+		case member.Rebuilding || member.IsExcluded || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty,
+			r.client.IsSilent != nil && r.client.IsSilent(member.ID):
 			suspected = append(suspected, member)
 		case member.Location.GetSite() == r.client.Site:
 			local = append(local, member)

@@ -86,12 +86,14 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 // connectComponents creates the components around the writer of inc.
 func (n *Node) connectComponents(inc *incarnation) {
 	id, getState := inc.journal.ID, n.configStore.Snapshot
+	groups := n.groups
+	groups.IsSilent = inc.writer.IsSilent
 	inc.buffers = writebuffer.NewSet(n.scheduler, n.config.BufferLimitBytes, n.config.ApplyWorkerCount)
 	inc.changeLog = subscription.NewLog(n.scheduler, id, len(getState().Ranges), n.config.BufferLimitBytes/changeLogDivisor)
 	inc.buffers.OnEnqueued = inc.changeLog.Append
 	inc.sequencer = ingest.NewSequencer(ingest.SequencerConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
-		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(n.groups),
+		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
 		GetLatestTime:  inc.clock.getLatestTime, GetMedianTime: inc.clock.getMedianTime, ClockReady: inc.clock.ready, ReadRootMarks: n.trees.ReadMarks,
 		OwnStatusRefused: inc.ownStatusRefused,
@@ -118,7 +120,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	})
 	inc.views = &readview.Source{
 		Scheduler: n.scheduler, ConfigStore: n.configStore, Journal: inc.journal, Pins: n.pins, Writer: inc.writer, Sequencer: inc.sequencer,
-		Buffers: inc.buffers, StoreGate: inc.storeGate, Replayer: inc.replayer, Slices: group.NewSliceReader(n.groups),
+		Buffers: inc.buffers, StoreGate: inc.storeGate, Replayer: inc.replayer, Slices: group.NewSliceReader(groups),
 	}
 	inc.ingest = ingest.NewServer(ingest.Dependencies{
 		Scheduler: n.scheduler, Journal: inc.writer, Buffers: inc.buffers, Sequencer: inc.sequencer,
