@@ -26,6 +26,8 @@ const (
 	// The limit on the ranges of a node doubles after each such interval in which
 	// ranges stay unassigned and no node joins.
 	limitDoublingInterval = time.Second
+	// After firstRaiseDelay it rises by a quarter, which covers a fifth of the nodes staying down.
+	firstRaiseDelay = limitDoublingInterval / 4
 )
 
 // Planner holds the measurements that placement depends on. The zero value
@@ -230,6 +232,9 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 		doublings += 2
 	}
 	rangeLimit := (len(state.Ranges) + nodeCount - 1) / nodeCount << doublings
+	if doublings == 0 && waited >= firstRaiseDelay {
+		rangeLimit += rangeLimit / 4
+	}
 
 	plan := p.newPlan(state)
 	moves, remaining := plan.returnRestoredRanges(state, orphans, waited < limitDoublingInterval)

@@ -72,7 +72,7 @@ func TestFirstNodeAfterAMassFailureInheritsEverythingOnlyAfterAWait(t *testing.T
 	}
 	returned := addNode(state)
 	state.Journals[returned].Node = state.Journals[1].Node
-	for waited, expected := range map[time.Duration]int{0: 4, limitDoublingInterval: 8, 3 * limitDoublingInterval: 32, 1000 * time.Hour: 32} {
+	for waited, expected := range map[time.Duration]int{0: 4, firstRaiseDelay: 5, limitDoublingInterval: 8, 3 * limitDoublingInterval: 32, 1000 * time.Hour: 32} {
 		if actual := countTargets(Planner{}.Reassign(state, waited))[returned]; actual != expected {
 			t.Errorf("after %v the node receives %d ranges, expected %d", waited, actual, expected)
 		}
