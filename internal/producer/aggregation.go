@@ -46,6 +46,7 @@ type aggregation struct {
 	// selected has the primary and the standby. open also has those that serve until the primary is connected.
 	selected, open []*Aggregator
 	exclusions     []exclusion
+	preferredCount int // The last result of rankAggregators.
 	// Aggregation does not start before refusedUntil, because an aggregator has refused permanently.
 	refusedUntil time.Time
 }

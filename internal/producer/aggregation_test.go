@@ -257,7 +257,7 @@ func TestAllProducersPreferTheSameFewNodesOnDifferentHosts(t *testing.T) {
 		for _, index := range rand.New(rand.NewPCG(producer, 0)).Perm(64) {
 			nodes = append(nodes, route.Node{Address: fmt.Sprint("node", index), Host: fmt.Sprint("host", index/16)})
 		}
-		rankAggregators(nodes, producer)
+		rankAggregators(nodes, producer, 0)
 		producerCounts[nodes[0].Address]++
 		hosts[nodes[0].Host] = true
 	}
@@ -279,4 +279,10 @@ func TestRefusedProducerDialsNoFurtherAggregatorForAWhile(t *testing.T) {
 	require.Empty(t, f.queue.aggregation.open)
 	f.writeAndWait(TickInterval)
 	require.Len(t, f.queue.aggregation.open, minAggregators)
+}
+
+func TestLossOfAHostKeepsTheNumberOfAggregators(t *testing.T) {
+	nodes := make([]route.Node, 64)
+	require.Equal(t, 4, rankAggregators(nodes[:60], 1, rankAggregators(nodes, 1, 0)))
+	require.Equal(t, 2, rankAggregators(nodes[:32], 1, 4))
 }

@@ -29,8 +29,8 @@ type exclusion struct {
 }
 
 // rankAggregators orders nodes by the preference of producer. The first preferredCount
-// are the same for all producers, and on different hosts if possible.
-func rankAggregators(nodes []route.Node, producer uint64) (preferredCount int) {
+// are the same for all producers, and on different hosts if possible. previousCount is the last result, or zero.
+func rankAggregators(nodes []route.Node, producer uint64, previousCount int) (preferredCount int) {
 	sortByHash := func(nodes []route.Node, seed uint64) {
 		hashes := map[string]uint64{}
 		for _, node := range nodes {
@@ -47,14 +47,19 @@ func rankAggregators(nodes []route.Node, producer uint64) (preferredCount int) {
 		hostCounts[node.Host]++
 	}
 	slices.SortStableFunc(nodes, func(a, b route.Node) int { return indexesOnHost[a.Address] - indexesOnHost[b.Address] })
-	preferredCount = min(max(len(nodes)/ownersPerAggregator, minAggregators), len(nodes))
+	preferredCount = max(len(nodes)/ownersPerAggregator, minAggregators)
+	if preferredCount == previousCount-1 {
+		preferredCount++ // Otherwise the loss of any one node could move all sessions of an aggregator, during its takeover.
+	}
+	preferredCount = min(preferredCount, len(nodes))
 	sortByHash(nodes[:preferredCount], producer)
 	return preferredCount
 }
 
 // chooseAggregators returns the primary and the standby, which share as few failure domains as possible.
 func (q *Queue) chooseAggregators(owners []route.Node) []route.Node {
-	preferredCount := rankAggregators(owners, q.config.Producer)
+	preferredCount := rankAggregators(owners, q.config.Producer, q.aggregation.preferredCount)
+	q.aggregation.preferredCount = preferredCount
 	var candidates []route.Node
 	for index, node := range owners {
 		isExcluded := slices.ContainsFunc(q.aggregation.exclusions, func(e exclusion) bool { return e.address == node.Address })
