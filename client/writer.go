@@ -31,7 +31,8 @@ type WriterOptions struct {
 	// RetryTimeout, if positive, is the time after which an unacknowledged write fails.
 	RetryTimeout time.Duration
 	// FailWhenFull makes a write fail with CodeJournalFull, where the default is
-	// to retry until space is available.
+	// to retry until space is available. A write also fails at once, with CodeOverloaded,
+	// if a working node needs 15 s or RetryTimeout for the Writer's earlier writes.
 	FailWhenFull bool
 }
 

@@ -52,6 +52,7 @@ type link struct {
 
 	// lateSince is the time since which the session has acknowledged only expired parts, or zero.
 	lateSince time.Time
+	drain     drainMeter
 }
 
 func (q *Queue) getLink(address string) *link {

@@ -109,3 +109,27 @@ func TestFailWhenFullReportsOnlyAcceptedWritesAsPossiblyStored(t *testing.T) {
 	require.False(t, series.AsError(refused.Err()).MayBeStored)
 	require.True(t, series.AsError(accepted.Err()).MayBeStored)
 }
+
+func TestFailWhenFullBoundsTheWaitUnderOverload(t *testing.T) {
+	const stepCount = 6000
+	for _, loadFactor := range []int{2, 5} {
+		f := newFixture(t, Config{FailWhenFull: true}, 1)
+		refusedCount, maxQueuedCount := 0, 0
+		for range stepCount {
+			for _, write := range f.runOverloadStep(loadFactor) {
+				if failure := write.Err(); failure != nil {
+					require.True(t, f.isComplete[write])
+					require.Equal(t, series.CodeOverloaded, series.AsError(failure).Code)
+					require.False(t, series.AsError(failure).MayBeStored)
+					refusedCount++
+				}
+			}
+			maxQueuedCount = max(maxQueuedCount, f.queue.links[0].parts.length)
+		}
+		require.Less(t, maxQueuedCount, 3000, "the node acknowledges that many in 30 s")
+		require.InEpsilon(t, (loadFactor-1)*stepCount-1500, refusedCount, 0.01, "the node stays busy")
+
+		f.advanceClock(drainInterval)
+		require.False(t, f.isComplete[f.submitFrame(f.newLayout(0), 0)], "a stall is no overload")
+	}
+}

@@ -26,7 +26,7 @@ type Config struct {
 	Producer uint64
 	// RetryTimeout, if positive, is the age at which an unacknowledged write fails.
 	RetryTimeout time.Duration
-	// FailWhenFull makes CodeJournalFull a permanent failure.
+	// FailWhenFull makes CodeJournalFull a permanent failure, and refuses a write for a node with a long backlog.
 	FailWhenFull bool
 	// AlwaysAggregate uses aggregators on a cluster with few producers too. It lets a small simulation cover them.
 	AlwaysAggregate bool
@@ -134,6 +134,10 @@ func (q *Queue) Submit(now time.Time, writes ...*Write) {
 }
 
 func (q *Queue) submitWrite(now time.Time, write *Write) {
+	if write.failure = q.checkBacklogs(write); write.failure != nil {
+		q.addAction(Action{Kind: CompleteWrite, Write: write})
+		return
+	}
 	if q.lastSequence == 0 {
 		q.startTrial(now, write)
 	}

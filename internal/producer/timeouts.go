@@ -43,6 +43,7 @@ func (q *Queue) Tick(now time.Time) {
 			q.scheduleLink(now, l)
 		}
 		q.expediteOverdueParts(now, l)
+		l.measureDrain(now)
 	}
 	if mayHaveStaleRoutes {
 		q.refreshRoutes(now)
