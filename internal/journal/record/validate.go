@@ -37,3 +37,6 @@ func (v *Validator) Validate(mutation *pb.Mutation, columnCount int) (pointCount
 		return 0, newUnknownKindError(mutation.Kind)
 	}
 }
+
+// GetLastTime returns the last timestamp of the mutation for which Validate has just returned a positive count.
+func (v *Validator) GetLastTime() int64 { return v.block.Times[len(v.block.Times)-1] }

@@ -32,6 +32,7 @@ type congestion struct {
 	// Only work causes samples of the wake-up delay, so they cost an idle process nothing.
 	unsampledWork time.Duration
 	isSampling    bool
+	lateWakeUpAt  time.Time
 	// shortageAt is the last time at which the buffers or the journal were above urgentWatermark.
 	shortageAt time.Time
 }
@@ -94,6 +95,7 @@ func (c *Controller) recordWakeUpDelay(delay time.Duration) {
 	share := c.getShare()
 	if delay > maxWakeUpDelay {
 		share /= 2
+		c.congestion.lateWakeUpAt = c.scheduler.Now()
 	} else if c.scheduler.Since(c.congestion.slowCommitAt).Abs() >= c.congestion.holdDuration {
 		share += shareStep
 	}

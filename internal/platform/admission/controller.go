@@ -76,6 +76,7 @@ type Controller struct {
 	// virtualTime is that of the class which got the last slot.
 	virtualTime time.Duration
 	congestion  congestion
+	shedding    shedding
 }
 
 // classQueue is the state of one class.
@@ -97,6 +98,8 @@ type lease struct {
 	granted    chan struct{}
 	grantedAt  time.Time
 	isReleased atomic.Bool
+	// blocksShedClasses is set if the lease has set shedding.isBlocked.
+	blocksShedClasses bool
 }
 
 // NewController returns the controller of a process with processorCount processors.
@@ -179,7 +182,11 @@ func (c *Controller) grantSlots() {
 		}
 		c.freeSlotCount--
 		c.virtualTime = max(c.virtualTime, queue.virtualTime)
-		queue.grantSlot(c.scheduler.Now())
+		now := c.scheduler.Now()
+		if next := queue.waiting.Front().Value.(*lease); next.class.isShed() && c.shedding.getProcessors(now) > 0 {
+			next.blocksShedClasses, c.shedding.isBlocked = true, true
+		}
+		queue.grantSlot(now)
 	}
 }
 
@@ -205,7 +212,7 @@ func (q *classQueue) grantSlot(now time.Time) {
 func (c *Controller) selectClass() (selected *classQueue) {
 	for class := Flush; class < classCount; class++ {
 		queue := &c.classes[class]
-		if queue.isReady() && (selected == nil || queue.virtualTime < selected.virtualTime) {
+		if queue.isReady() && (!class.isShed() || !c.shedding.isBlocked) && (selected == nil || queue.virtualTime < selected.virtualTime) {
 			selected = queue
 		}
 	}
@@ -227,6 +234,9 @@ func (c *Controller) releaseSlot(held *lease, extraCost time.Duration) bool {
 		c.freeSlotCount++
 	}
 	c.recordWork(cost)
+	if held.blocksShedClasses {
+		c.resumeShedClasses(cost)
+	}
 	c.pauseSlot(queue, c.getPause(held.class, cost))
 	c.grantSlots()
 	return true

@@ -12,6 +12,9 @@ import (
 // roundBytes is what each round adds to the deficit of a waiting flow. It is the smallest limit of a portion.
 const roundBytes = minAllowanceBytes / 2
 
+// The backlog of a takeover reaches a node whose window has had no reason to grow, and each step of that growth takes a commit.
+const resendAllowanceFactor = 8
+
 // WindowConfig describes a Window.
 type WindowConfig struct {
 	// MaxBytes is the limit of the journal on its uncommitted bytes.
@@ -45,7 +48,9 @@ type Window struct {
 // Flow is a producer's use of a Window, whose mutex guards it.
 type Flow struct {
 	// MayProceed is notified when a failed TryAcquire is worth repeating.
-	MayProceed    task.Signal
+	MayProceed task.Signal
+	// IsResending raises the allowance by resendAllowanceFactor. Only the caller of TryAcquire accesses it.
+	IsResending   bool
 	inFlightBytes int64
 	isActive      bool
 	queueElement  *list.Element // Nil unless the flow waits.
@@ -83,7 +88,7 @@ func (w *Window) TryAcquire(f *Flow, sizeBytes int64) (granted Grant, ok bool) {
 		w.activeCount++
 	}
 	w.sample.demandBytes = max(w.sample.demandBytes, w.inFlightBytes+sizeBytes)
-	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(sizeBytes)
+	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(sizeBytes, f.IsResending)
 	if isExcess && !w.joinQueue(f, sizeBytes) {
 		return Grant{}, false
 	}
@@ -127,12 +132,16 @@ func (w *Window) selectNext() *Flow {
 
 // getShareBytes returns the share of a flow whose next portion has sizeBytes. A large mutation has no allowance.
 // All allowances take at most half of the journal's own limit, at which producers would wait in no order.
-func (w *Window) getShareBytes(sizeBytes int64) int64 {
+func (w *Window) getShareBytes(sizeBytes int64, isResending bool) int64 {
 	shareBytes := w.sizer.windowBytes / w.activeCount
 	if sizeBytes > w.portionBytes.Load() {
 		return shareBytes
 	}
-	return max(shareBytes, min(w.sizer.allowanceBytes, w.config.MaxBytes/2/w.activeCount))
+	allowanceBytes := w.sizer.allowanceBytes
+	if isResending {
+		allowanceBytes *= resendAllowanceFactor
+	}
+	return max(shareBytes, min(allowanceBytes, w.config.MaxBytes/2/w.activeCount))
 }
 
 // hasSpace always permits one excess grant, so that shares cannot starve a portion that is larger than one.

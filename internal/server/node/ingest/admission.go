@@ -91,6 +91,9 @@ func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
 		}
 		return s.admitTagUpdates(ctx)
 	}
+	if err := s.waitForBackfillTurn(ctx, mayBlock); err != nil {
+		return err
+	}
 	_, err := s.tryAppend()
 	if !isShortage(err) {
 		return err

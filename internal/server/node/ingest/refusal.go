@@ -16,7 +16,7 @@ const (
 	refusalTimeout = time.Second
 )
 
-// noSpaceError is the refusal of a mutation that has waited admissionTimeout for journal or buffer space.
+// noSpaceError is the refusal of a mutation that has waited admissionTimeout for journal or buffer space, or for its turn as a backfill.
 type noSpaceError struct{ error }
 
 func (e *noSpaceError) Unwrap() error { return e.error }

@@ -161,6 +161,7 @@ func (s *Sequencer) appendPortion(
 	if err != nil {
 		return progressed, err
 	}
+	from.flow.IsResending = next.mutations[0].resend != nil
 	granted, ok := s.window.TryAcquire(from.flow, next.costBytes)
 	if !ok {
 		return from.flow.MayProceed, errWindowFull

@@ -52,6 +52,10 @@ type session struct {
 
 	activityMeter *activityMeter
 	activity      sessionActivity
+	// newestLiveTime is the highest pendingMutation.liveTime, and frameAges has the ages at which it has advanced.
+	newestLiveTime int64
+	frameAges      cluster.RoundTripMeter
+	advancedAt     time.Time
 
 	authorizer Authorizer
 	// isAwaitingAudit means that the audit log may lack a pending mutation.
@@ -76,6 +80,10 @@ type pendingMutation struct {
 	pointCount int
 	sizeBytes  int64
 	decoded    record.DecodedSize
+	// liveTime is the last timestamp if that is current, and otherwise zero.
+	liveTime int64
+	// awaitsTurn is set on a backfill until waitForBackfillTurn has admitted it.
+	awaitsTurn bool
 	number     uint64
 	// resend and request may be nil. Once isResolved is set, outcome says whether an earlier transmission or attempt is stored.
 	resend     *pb.Resend
@@ -195,7 +203,8 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 	if err := s.checkMetadataCost(request.Mutations, mayBlock); err != nil {
 		return err
 	}
-	mutations, err := s.validateMutations(request.Mutations)
+	now := s.scheduler.Now()
+	mutations, err := s.validateMutations(now, request.Mutations)
 	if err == nil {
 		err = assignAttempts(mutations, request.Attempts)
 	}
@@ -208,8 +217,9 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 	if err := s.recordMutations(ctx, mutations); err != nil {
 		return err
 	}
+	s.measureFrameAge(now, mutations)
 	if len(s.pending) == 0 {
-		s.pending, s.receivedAt = mutations, s.scheduler.Now()
+		s.pending, s.receivedAt = mutations, now
 		s.activityMeter.recordActivity(s.receivedAt, &s.activity)
 	} else {
 		s.pending = append(s.pending, mutations...)
@@ -258,12 +268,12 @@ func (s *session) resetLayouts() {
 // validators are shared by all sessions, because each keeps up to 2 MiB of timestamps.
 var validators = sync.Pool{New: func() any { return new(record.Validator) }}
 
-func (s *session) validateMutations(received []*pb.Mutation) (mutations []pendingMutation, err error) {
+func (s *session) validateMutations(now time.Time, received []*pb.Mutation) (mutations []pendingMutation, err error) {
 	validator := validators.Get().(*record.Validator)
 	defer validators.Put(validator)
 	mutations = make([]pendingMutation, len(received))
 	for position, mutation := range received {
-		mutations[position], err = s.validateMutation(validator, mutation)
+		mutations[position], err = s.validateMutation(now, validator, mutation)
 		if err != nil {
 			return nil, err
 		}
@@ -271,7 +281,7 @@ func (s *session) validateMutations(received []*pb.Mutation) (mutations []pendin
 	return mutations, nil
 }
 
-func (s *session) validateMutation(validator *record.Validator, received *pb.Mutation) (pendingMutation, error) {
+func (s *session) validateMutation(now time.Time, validator *record.Validator, received *pb.Mutation) (pendingMutation, error) {
 	layout := s.layouts[received.Layout]
 	if layout == nil || received.Streams != nil {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
@@ -308,10 +318,15 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeTooLarge,
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
+	var liveTime int64
+	if pointCount > 0 && isLiveTime(now, validator.GetLastTime()) {
+		liveTime = validator.GetLastTime()
+	}
 	decoded := record.MeasureMutation(received, len(layout.ids))
 	return pendingMutation{
 		mutation: received, layout: layout, pointCount: pointCount, sizeBytes: int64(sizeBytes), decoded: decoded,
 		number: number, resend: resend, request: request, onlyAddsTags: onlyAddsTags,
+		liveTime: liveTime, awaitsTurn: pointCount >= minBackfillPoints && liveTime == 0,
 	}, nil
 }
 
