@@ -121,10 +121,21 @@ func DeleteReleasedJournals(released *State) Decision {
 		if released == nil {
 			return nil, nil
 		}
-		for _, journal := range released.ListJournals() {
-			if journal.State == Sealed && state.Journals[journal.ID] != nil && !slices.ContainsFunc(released.Ranges, func(r *Range) bool {
-				return r.Owner == journal.ID || slices.ContainsFunc(r.Pending, func(s Slice) bool { return s.Journal == journal.ID })
-			}) {
+		sealed := slices.DeleteFunc(released.ListJournals(), func(journal *Journal) bool {
+			return journal.State != Sealed || state.Journals[journal.ID] == nil
+		})
+		if len(sealed) == 0 {
+			return nil, nil
+		}
+		isReferenced := map[JournalID]bool{}
+		for _, r := range released.Ranges {
+			isReferenced[r.Owner] = true
+			for _, slice := range r.Pending {
+				isReferenced[slice.Journal] = true
+			}
+		}
+		for _, journal := range sealed {
+			if !isReferenced[journal.ID] {
 				steps = append(steps, Step{DeleteJournal: state.Journals[journal.ID]})
 			}
 		}

@@ -23,7 +23,7 @@ const (
 	// The sources of a plan are divided into batchCount batches, so the waits do not grow with the cluster.
 	batchCount = 8
 	// The next batch waits for the replays, for up to maxReplayWait, once the sources have had minAwaitedBytes in their journals.
-	// A batch whose replays congest the cluster halves the later ones.
+	// A batch whose replays congest the cluster halves the next one, and any other doubles it.
 	minAwaitedBytes = 8 << 20
 	maxReplayWait   = 10 * time.Second
 	// From about minBusyRate points a second, a journal has segments whose rewrite the replicas postpone.
@@ -53,7 +53,8 @@ func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]clu
 
 // runPlan abandons plan if a replay is slow. The next plan waits for its end.
 func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) {
-	sources, batchSize := slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount
+	sources, maxBatchSize := slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount
+	batchSize := maxBatchSize
 	var unreplayedBytes int64
 	for len(sources) > 0 {
 		wasCongested := r.waitWhileCongested(ctx)
@@ -74,8 +75,11 @@ func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]c
 		if !isFinished {
 			return
 		}
-		if unreplayedBytes = 0; hasCongested && !wasCongested {
+		unreplayedBytes = 0
+		if hasCongested && !wasCongested {
 			batchSize = (batchSize + 1) / 2
+		} else {
+			batchSize = min(2*batchSize, maxBatchSize)
 		}
 	}
 }
