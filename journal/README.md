@@ -111,6 +111,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [The collector assigns frames to runs, and reads no points](decisions/collector-runs.md)
 - [The cluster decides who owns a collector's stream name](decisions/collector-names.md)
 - [An unconfirmed configuration is assumed, and checked later](decisions/collector-confirmation.md)
+- [A collector reads its sockets in shards](decisions/collector-cost.md)
+- [The health of devices lives on one node](decisions/device-health.md)
 - [Buffering in the collector](decisions/collector-buffer.md)
 - [A device whose clock goes back](decisions/clock-jumps.md)
 - [A live C37.118 frame is sent after a fixed wait](decisions/c37118-output.md)

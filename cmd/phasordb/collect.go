@@ -29,7 +29,7 @@ import (
 )
 
 // Frames leave garbage, and each collection scans the state of all devices. An allocation that is never
-// touched raises the heap goal, and so halves that cost. See journal/decisions/collector-cost.md.
+// touched raises the heap goal, and so makes collections rarer. See journal/decisions/collector-cost.md.
 const (
 	garbageBytesPerDevice = 96 << 10
 	maxGarbageBytes       = 192 << 20
