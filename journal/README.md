@@ -12,6 +12,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [One failure detector](decisions/failure-detection.md)
 - [A backoff replaces the seal budget](decisions/detector-backoff.md)
 - [Placement knows the sites, and weighs ranges by load](decisions/sites-and-load-in-placement.md)
+- [Planned moves, and the return of a site](decisions/planned-moves.md)
+- [The distance of the producers](decisions/producer-distance.md)
 - [Finding a machine that is slow but alive](decisions/degraded-machines.md)
 - [Losing a third of the nodes, and getting them back](decisions/large-takeovers.md)
 - [Queries read pending slices, and the replay is paced](decisions/reads-during-replay.md)

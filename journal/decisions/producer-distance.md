@@ -37,7 +37,8 @@ Ranges do not follow single collectors. With half of them in each site, neither 
 | Nodes, cores | Median before the first fault | Without the site |
 | --- | --- | --- |
 | 8 nodes and an eighth of the load, on 5 cores, with TLS | 17 ms; 25 before these changes, without TLS | 55 ms |
-| 64 nodes on 32 cores | 46 ms, and 36 in a second without handoffs; 53 before | 110 ms; 102 before |
+| 64 nodes on 32 cores | 46, 34 and 34 ms; 53 before | 110 ms; 102 before |
 
 **The goal is missed on the large host.** 23 of its cores are busy, 8 of them with the generator and the emulated links, and each write waits for the slowest of 32 chains of about ten wake-ups.
 There, the additional messages without a site gain nothing. Separate machines were not measured.
+We suspected the periodic pauses of BBR, which that host uses. With Reno, the median was the same: 34 ms, and 112 to 140 without the site.

@@ -102,7 +102,7 @@ A first write of more than 2,048 streams now connects directly from the start.
 
 ## What limits 1,000 nodes
 
-The last column is a linear extrapolation. The saturated rate from 8 to 64 machines was not measured again.
+The last column is a linear extrapolation, and [later measurements](planned-moves.md#what-limits-1000-nodes) replace those of the detector and of the rebalancing. The saturated rate from 8 to 64 machines was not measured again.
 
 | Cost | At 256 nodes | At 1,000 nodes |
 | --- | --- | --- |
