@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -16,15 +15,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/collector"
 	"github.com/phasordb/phasordb/internal/collector/source/c37118source"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
-	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -45,10 +40,7 @@ type collectCommand struct {
 	MemorySize     byteSize      `default:"256MiB" help:"The limit of the frames in memory. Frames are dropped when the spool is also full."`
 	BatchInterval  time.Duration `default:"50ms" help:"The time between two writes of a device."`
 	SilenceTimeout time.Duration `default:"5s" help:"The time without data after which a device is connected again."`
-	MetricsListen  string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at this address."`
-	TokensFile     string        `placeholder:"FILE" help:"Serve the metrics with the certificate of --tls-dir, to the read tokens in this file."`
-	Insecure       bool          `help:"Permit a --metrics-listen other than loopback without TLS and tokens."`
-	AllowedHosts   string        `env:"PHASORDB_ALLOWED_HOSTS" placeholder:"NAME,..." help:"Without TLS, the further host names by which clients may call --metrics-listen."`
+	metricsFlags
 }
 
 func (c *collectCommand) Run(ctx context.Context) error {
@@ -86,19 +78,8 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.MetricsListen != "" {
-		listener, policy, err := c.listenForMetrics()
-		if err != nil {
-			return fmt.Errorf("--metrics-listen: %w", err)
-		}
-		prometheus.MustRegister(instance)
-		mux := http.NewServeMux()
-		mux.Handle("GET /metrics", promhttp.Handler())
-		go func() {
-			if err := transport.Serve(ctx, policy.WrapListener(listener), policy.Guard(mux, access.IgnoreRefusal, c.MetricsListen)); err != nil {
-				logger.Error("cannot serve metrics", "error", err)
-			}
-		}()
+	if err := c.serveMetrics(ctx, c.Credentials.TLSDir, logger, instance); err != nil {
+		return err
 	}
 	go func() {
 		for range reloads {
@@ -134,21 +115,6 @@ func (c *collectCommand) newCluster(logger *slog.Logger) *collector.Cluster {
 	return &collector.Cluster{Dial: func(ctx context.Context) (*client.Client, error) {
 		return c.connect(transport.WithMismatchObserver(ctx, logMismatch))
 	}}
-}
-
-func (c *collectCommand) listenForMetrics() (listener net.Listener, policy access.Policy, err error) {
-	policy.Insecure = c.Insecure
-	if c.TokensFile != "" {
-		policy, err = access.LoadPolicy(c.Credentials.TLSDir, c.TokensFile, c.Insecure)
-	}
-	if err == nil {
-		err = policy.CheckListenAddress("address", c.MetricsListen)
-	}
-	if err == nil {
-		listener, err = net.Listen("tcp", c.MetricsListen)
-	}
-	policy.AllowedHosts = c.AllowedHosts
-	return listener, policy, err
 }
 
 // validateURL rejects malformed connection flags without waiting for the

@@ -18,6 +18,7 @@ type publishCommand struct {
 	intervalFlags
 	Speed  *float64 `placeholder:"FACTOR" help:"With --start and --end, which replay that interval: its speed relative to real time. The default is 1."`
 	DryRun bool     `help:"Print the stations and streams of each output, and exit."`
+	metricsFlags
 }
 
 func (c *publishCommand) Run(ctx context.Context) error {
@@ -29,6 +30,11 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	if !c.DryRun {
+		if err := c.serveMetrics(ctx, c.Credentials.TLSDir, logger, publisher.ListMetrics()...); err != nil {
+			return err
+		}
+	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		loadPublisher := func() (*publisher.Publisher, error) {
 			outputs, err := publisher.LoadOutputs(c.File)

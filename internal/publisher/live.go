@@ -112,6 +112,8 @@ func applyChanges(buffer *frameBuffer, columns *selection.Bindings[int], changes
 // produceFrames passes each frame to the receivers when it is due, until ctx ends.
 func (s *liveSource) produceFrames(ctx context.Context) {
 	lateCounts, reportTime := make([]int, len(s.layout.stations)), time.Now()
+	frames, flagged := frameCounter.WithLabelValues(fmt.Sprint(s.layout.idCode)), flaggedCounter.WithLabelValues(fmt.Sprint(s.layout.idCode))
+	receiverGauge.WithLabelValues(fmt.Sprint(s.layout.idCode)) // This exports 0 until the first receiver.
 	for {
 		delay := time.Until(time.Unix(0, s.layout.getFrameTime(s.buffer.nextIndex)).Add(s.wait))
 		hasJumped := delay < -maxBacklog || delay > s.wait+maxBacklog
@@ -125,8 +127,12 @@ func (s *liveSource) produceFrames(ctx context.Context) {
 			s.bufferMutex.Unlock()
 			continue
 		}
-		frame := s.buffer.takeFrame(func(stationIndex int) { lateCounts[stationIndex]++ })
+		frame := s.buffer.takeFrame(func(stationIndex int) {
+			lateCounts[stationIndex]++
+			flagged.Inc()
+		})
 		s.bufferMutex.Unlock()
+		frames.Inc()
 		s.broadcastFrame(frame)
 		if time.Since(reportTime) >= lateReportInterval {
 			s.reportLateStations(lateCounts)

@@ -154,6 +154,9 @@ func (r *receiver) startTransmission(ctx context.Context, target *endpoint) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
+		receivers := receiverGauge.WithLabelValues(fmt.Sprint(target.output.IDCode))
+		receivers.Inc()
+		defer receivers.Dec()
 		if err := target.source.sendFrames(ctx, r); ctx.Err() == nil {
 			r.disconnect(err)
 		}

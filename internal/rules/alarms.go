@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
@@ -17,10 +18,12 @@ import (
 
 const (
 	alarmInterval = 100 * time.Millisecond
-	// An alarm ignores samples that are older than maxSampleAge, and those more than maxSampleLead
-	// ahead of this machine's clock, after which it would ignore all correct ones.
-	maxSampleAge  = 10 * time.Minute
-	maxSampleLead = 10 * time.Second
+	// An alarm ignores samples whose times differ from this machine's clock by over maxClockOffset.
+	maxClockOffset = 10 * time.Minute
+	// A sample waits until it is at most maxSampleLead ahead of the clock, because the alarm then ignores the correct ones before it.
+	maxSampleLead = time.Second
+	// An alarm is stale if its last sample is older than staleAge.
+	staleAge = time.Minute
 	// An evaluation starts up to lookback before a change, because a query can see a status word before the subscription has reported it.
 	lookback = time.Second
 )
@@ -34,6 +37,7 @@ type alarmRunner struct {
 	outboxes  map[*Rule][]*outbox
 	// saveMutex keeps a checkpoint from replacing a newer state. It precedes mutex.
 	saveMutex sync.Mutex
+	staleLog  rate.Sometimes
 
 	mutex    sync.Mutex
 	progress []alarmProgress
@@ -50,6 +54,7 @@ func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 	writer := e.connection.NewWriter(client.WriterOptions{})
 	defer writer.Close()
 	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances, e.needsPlan), outboxes: map[*Rule][]*outbox{}}
+	r.staleLog.Interval = staleAge
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range e.rules {
 		if rule := &e.rules[index]; rule.isAlarm() {
@@ -59,6 +64,7 @@ func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 			}
 		}
 	}
+	alarmGauge.Reset()
 	if len(instances) > 0 {
 		group.Go(func() error { return r.followInputs(ctx) })
 	}
@@ -88,6 +94,7 @@ func (r *alarmRunner) followInputs(ctx context.Context) error {
 			if err := r.saveStates(); err != nil {
 				fail(err)
 			}
+			r.reportStates(ctx)
 		})
 	})
 	fail(consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
@@ -117,7 +124,7 @@ func (r *alarmRunner) loadStates(ctx context.Context) error {
 			progress.state.SampleTime = now
 			newIndexes, newIDs = append(newIndexes, index), append(newIDs, alarm.output.ID)
 		}
-		progress.changed.add(series.Interval{Start: progress.state.SampleTime, End: now + int64(time.Second)})
+		progress.changed.add(series.Interval{Start: min(progress.state.SampleTime, now), End: r.findInputsEnd(index)})
 	}
 	points, err := r.connection.Latest(ctx, newIDs)
 	if err != nil {
@@ -127,6 +134,37 @@ func (r *alarmRunner) loadStates(ctx context.Context) error {
 		r.progress[newIndexes[offset]].state.IsRaised = point != nil && point.Value == 1
 	}
 	return r.saveStates()
+}
+
+// findInputsEnd returns the end of the points that precede the subscription.
+func (r *alarmRunner) findInputsEnd(index int) int64 {
+	end := series.MinTime
+	for _, read := range r.feed.instanceTails[index] {
+		end = max(end, read.start)
+	}
+	return end
+}
+
+// reportStates reveals the alarms that cannot fire, which have no error of their own.
+func (r *alarmRunner) reportStates(ctx context.Context) {
+	counts, staleStart, example := map[string]float64{raisedState: 0, clearedState: 0, staleState: 0}, time.Now().Add(-staleAge).UnixNano(), ""
+	r.mutex.Lock()
+	for index, progress := range r.progress {
+		counts[formatState(progress.state.IsRaised)]++
+		if progress.state.SampleTime < staleStart {
+			counts[staleState]++
+			example = r.instances[index].output.Name
+		}
+	}
+	r.mutex.Unlock()
+	for state, count := range counts {
+		alarmGauge.WithLabelValues(state).Set(count)
+	}
+	if example != "" && ctx.Err() == nil {
+		r.staleLog.Do(func() {
+			r.logger.Warn("alarms have had no valid sample for a minute; check the devices, their status words and the clocks", "count", counts[staleState], "example", example)
+		})
+	}
 }
 
 func (r *alarmRunner) saveStates() error {
@@ -163,18 +201,25 @@ func (progress *alarmProgress) takeInterval(now time.Time) (_ series.Interval, e
 	if len(progress.changed) == 0 || progress.isRunning {
 		return series.Interval{}, false
 	}
-	relevant := series.Interval{Start: max(progress.state.SampleTime+1, now.Add(-maxSampleAge).UnixNano()), End: now.Add(maxSampleLead).UnixNano()}
+	dueEnd := now.Add(maxSampleLead).UnixNano()
+	if progress.state.SampleTime > dueEnd+int64(maxSampleLead) { // The clock has stepped back.
+		progress.state = alarmState{SampleTime: now.Add(-lookback).UnixNano(), IsRaised: progress.state.IsRaised}
+	}
+	relevant := series.Interval{Start: max(progress.state.SampleTime+1, now.Add(-maxClockOffset).UnixNano()), End: now.Add(maxClockOffset).UnixNano()}
 	for len(progress.changed) > 0 {
 		first := intersectIntervals(progress.changed[0], relevant)
 		if first.Start >= first.End {
 			progress.changed = slices.Delete(progress.changed, 0, 1)
 			continue
 		}
+		if first.Start >= dueEnd {
+			break
+		}
 		taken := series.Interval{Start: max(relevant.Start, first.Start-int64(lookback))}
-		if taken.End = min(first.End, taken.Start+int64(maxJobSpan)); taken.End == first.End {
+		if taken.End = min(first.End, dueEnd, taken.Start+int64(maxJobSpan)); taken.End == first.End {
 			progress.changed = slices.Delete(progress.changed, 0, 1)
 		} else {
-			progress.changed[0].Start = taken.End
+			progress.changed[0] = series.Interval{Start: taken.End, End: first.End}
 		}
 		progress.isRunning = true
 		return taken, true
@@ -263,11 +308,15 @@ func (j *job) listFlaggedTimes() (times []int64) {
 	return times
 }
 
-func newEvent(alarm *instance, change transition) event {
-	state := clearedState
-	if change.isRaised {
-		state = raisedState
+func formatState(isRaised bool) string {
+	if isRaised {
+		return raisedState
 	}
+	return clearedState
+}
+
+func newEvent(alarm *instance, change transition) event {
+	state := formatState(change.isRaised)
 	return event{
 		ID: fmt.Sprintf("%s-%d-%s", alarm.output.ID, change.Time, state), Rule: alarm.rule.Name, Stream: alarm.output.Name, State: state,
 		Time: time.Unix(0, change.Time).UTC(), Value: textformat.AppendJSONFloat(nil, change.Value), Tags: alarm.output.Tags,

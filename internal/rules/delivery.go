@@ -46,6 +46,7 @@ type event struct {
 const (
 	raisedState  = "raised"
 	clearedState = "cleared"
+	staleState   = "stale" // Only in the metrics.
 )
 
 // outbox delivers the events of one durable queue in order, and at least once.
@@ -119,6 +120,8 @@ func postEvents(ctx context.Context, address string, events []event) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -131,6 +134,7 @@ func postEvents(ctx context.Context, address string, events []event) error {
 		return err
 	}
 	defer response.Body.Close()
+	defer time.AfterFunc(minRetryDelay, cancel).Stop() // The status suffices, so the next events do not wait for the body.
 	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // This only lets the next request use the connection.
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the webhook has answered with status %d, expected 2xx", response.StatusCode)

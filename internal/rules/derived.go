@@ -119,21 +119,16 @@ func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoin
 	return r.writer.Flush(ctx)
 }
 
-// restoreProgress makes all points of an instance pending unless saved applies to it. Unless its rule has changed,
-// that excludes the points before its inputs, which may have expired there and cannot be computed again.
+// restoreProgress makes all points of an instance pending unless saved applies to it.
 func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckpoint) error {
 	var ids []series.StreamID
 	var owners []int
 	for index, planned := range r.instances {
 		r.progress[index].outputEnd = r.feed.tails[planned.output.ID].start
-		switch record, isSaved := saved.Streams[planned.output.ID]; {
-		case isSaved && record.Definition != planned.definition:
-			r.progress[index].backlog.add(series.AllTime)
-		case isSaved && record.Fingerprint == planned.fingerprint && saved.Cursor != "":
+		if record := saved.Streams[planned.output.ID]; record.Fingerprint == planned.fingerprint && saved.Cursor != "" {
 			r.progress[index].backlog.add(record.Pending...)
-		default:
-			r.progress[index].backlog.add(record.Pending...)
-			ids, owners = append(ids, planned.inputIDs...), append(owners, slices.Repeat([]int{index}, len(planned.inputIDs))...)
+		} else {
+			ids, owners = append(append(ids, planned.output.ID), planned.inputIDs...), append(owners, slices.Repeat([]int{index}, 1+len(planned.inputIDs))...)
 		}
 	}
 	points, err := r.connection.Earliest(ctx, ids)
@@ -142,8 +137,11 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 	}
 	for offset, point := range points {
 		if planned := r.instances[owners[offset]]; point != nil {
-			end := max(r.feed.tails[ids[offset]].start, r.feed.tails[planned.output.ID].start) // The subscription reports later points.
-			r.progress[owners[offset]].backlog.add(intersectIntervals(planned.addMargins(series.Interval{Start: point.Time, End: end}), planned.rule.getStoredInterval()))
+			extent := series.Interval{Start: point.Time, End: r.feed.tails[ids[offset]].start} // The subscription reports later points.
+			if ids[offset] != planned.output.ID {
+				extent = intersectIntervals(planned.addMargins(extent), planned.rule.getStoredInterval())
+			}
+			r.progress[owners[offset]].backlog.add(extent)
 		}
 	}
 	return r.saveCheckpoint()
@@ -191,7 +189,7 @@ func (r *derivedRunner) saveCheckpoint() error {
 	checkpoint := derivedCheckpoint{Cursor: r.cursor, Streams: map[series.StreamID]derivedRecord{}}
 	pendingCount := 0
 	for index, planned := range r.instances {
-		progress, record := &r.progress[index], derivedRecord{Definition: planned.definition, Fingerprint: planned.fingerprint, InputIDs: planned.inputIDs}
+		progress, record := &r.progress[index], derivedRecord{Fingerprint: planned.fingerprint, InputIDs: planned.inputIDs}
 		record.Pending.add(slices.Concat(progress.changed, progress.backlog, progress.deferred, intervalSet{progress.liveJob, progress.backlogJob})...)
 		if checkpoint.Streams[planned.output.ID] = record; len(progress.backlog) > 0 || progress.backlogJob != (series.Interval{}) {
 			pendingCount++
@@ -202,6 +200,7 @@ func (r *derivedRunner) saveCheckpoint() error {
 		r.logger.Info("derived streams with a backlog", "count", pendingCount)
 	}
 	r.hadBacklog = pendingCount > 0
+	backlogGauge.Set(float64(pendingCount))
 	return r.state.save(map[string]any{derivedKey: checkpoint}, nil)
 }
 
@@ -332,7 +331,7 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 		current := &jobs[offset]
 		var expected series.Points
 		expected, unfinished[offset] = r.computeExpected(ctx, current)
-		deleted, written := comparePoints(current.getPoints(current.instance.output.ID, current.interval), expected)
+		deleted, written := comparePoints(current.getPoints(current.instance.output.ID, current.interval), expected, current.findExpiredEnd(slices.Concat(current.instance.inputIDs, current.instance.statusIDs)))
 		if deleted.Start < deleted.End {
 			deletions[offset], failures[offset] = r.writer.DeleteInterval(ctx, current.instance.output, deleted)
 		}
@@ -366,6 +365,7 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 }
 
 // computeExpected returns the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
+// It omits those whose status word may have expired, because they can be filler.
 func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expected series.Points, withheld series.Interval) {
 	progress := &r.progress[current.index]
 	progress.evaluationMutex.Lock()
@@ -377,7 +377,11 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	now := time.Now().UnixNano()
 	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.checkStatusWords(expected.Times)
 	withheld = series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	wordsStart := current.findExpiredEnd(current.instance.statusIDs)
 	for index, pointTime := range expected.Times {
+		if pointTime < wordsStart {
+			continue
+		}
 		if isKept[index] = isKept[index] || pointTime < recent.Start || pointTime >= recent.End; !isKept[index] {
 			withheld = uniteIntervals(withheld, series.Interval{Start: pointTime, End: pointTime + 1})
 		}
@@ -386,7 +390,8 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 }
 
 // comparePoints returns one deletion, which is inverted if none is needed, and a later write that turn actual into expected.
-func comparePoints(actual, expected series.Points) (deleted series.Interval, written series.Points) {
+// Nothing before expiredEnd is deleted, because it cannot be computed again.
+func comparePoints(actual, expected series.Points, expiredEnd int64) (deleted series.Interval, written series.Points) {
 	deleted = series.Interval{Start: series.EndOfTime, End: series.MinTime}
 	isWritten, next := slices.Repeat([]bool{true}, len(expected.Times)), 0
 	for index, actualTime := range actual.Times {
@@ -395,7 +400,7 @@ func comparePoints(actual, expected series.Points) (deleted series.Interval, wri
 		}
 		if next < len(expected.Times) && expected.Times[next] == actualTime {
 			isWritten[next] = math.Float64bits(actual.Values[index]) != math.Float64bits(expected.Values[next])
-		} else {
+		} else if actualTime >= expiredEnd {
 			deleted = uniteIntervals(deleted, series.Interval{Start: actualTime, End: actualTime + 1})
 		}
 	}

@@ -24,8 +24,8 @@ type instance struct {
 	readIDs []series.StreamID
 	// absentStatusIDs has the usual status stream of each input of an alarm, if it does not exist yet.
 	absentStatusIDs []series.StreamID
-	// definition changes with the rule's expression, tolerance and start, and fingerprint also with the streams and their relevant tags.
-	definition, fingerprint uint64
+	// fingerprint changes with the rule's expression, tolerance and start, and with the streams and their relevant tags.
+	fingerprint uint64
 }
 
 // addMargins returns the times of the samples that can affect the result in interval, or the reverse.

@@ -27,6 +27,32 @@ type job struct {
 	interval series.Interval
 	// points has those of each of the instance's readIDs, and can exceed the interval. It is nil until they are read.
 	points []series.Points
+	// expiredBefore has the time before which a retention rule has removed points, for each stream whose points lack any.
+	expiredBefore map[series.StreamID]int64
+}
+
+// observeExpiry returns a client whose reads fill expiredBefore.
+func observeExpiry(connection *client.Client) (_ *client.Client, expiredBefore map[series.StreamID]int64) {
+	var mutex sync.Mutex
+	expiredBefore = map[series.StreamID]int64{}
+	return connection.WithExpiryObserver(func(id series.StreamID, end int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if previous, exists := expiredBefore[id]; !exists || end > previous {
+			expiredBefore[id] = end
+		}
+	}), expiredBefore
+}
+
+// findExpiredEnd returns the time before which the result can lack a point of one of ids that has expired.
+func (j *job) findExpiredEnd(ids []series.StreamID) int64 {
+	expiredEnd := series.MinTime
+	for _, id := range ids {
+		if end, hasExpired := j.expiredBefore[id]; hasExpired {
+			expiredEnd = max(expiredEnd, j.instance.addMargins(series.Interval{End: end}).End)
+		}
+	}
+	return expiredEnd
 }
 
 func estimateCost(streamCount int, interval series.Interval) float64 {
@@ -131,8 +157,10 @@ func readPoints(ctx context.Context, connection *client.Client, jobs []job) erro
 			}
 		}
 	}
+	connection, expiredBefore := observeExpiry(connection)
 	results, err := connection.RawMany(ctx, ids, interval)
 	for offset := 0; offset < len(jobs) && err == nil; offset++ {
+		jobs[offset].expiredBefore = expiredBefore
 		for _, id := range jobs[offset].instance.readIDs {
 			jobs[offset].points = append(jobs[offset].points, results[indexes[id]])
 		}
@@ -143,6 +171,7 @@ func readPoints(ctx context.Context, connection *client.Client, jobs []job) erro
 // readLimitedPoints returns the start of whole that has about pointLimit points of each stream, with those points.
 func readLimitedPoints(ctx context.Context, connection *client.Client, whole job, pointLimit int) (job, error) {
 	part := whole
+	connection, part.expiredBefore = observeExpiry(connection)
 	for _, id := range whole.instance.readIDs {
 		var points series.Points
 		for scanned, err := range connection.ScanRaw(ctx, []series.StreamID{id}, whole.instance.addMargins(part.interval)) {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,6 +30,8 @@ type plan struct {
 	instances []*instance
 	// problems explains each omitted instance, and each rule without any.
 	problems []error
+	// invalidRule is the problem of a rule whose instances are all invalid, which suggests that the rule is, and not the tags of a device.
+	invalidRule error
 }
 
 func (p *plan) isEquivalent(other *plan) bool {
@@ -152,7 +155,6 @@ func (p *planner) sortInstances() error {
 }
 
 // filterInstances removes the instances for which step fails, and records why. It returns a failure of the cluster.
-// It also fails if step finds each instance of a rule invalid, because then the rule is, and not the tags of a device.
 func (p *planner) filterInstances(ctx context.Context, step func(context.Context, *instance) error) error {
 	var kept []*instance
 	mayBeValid, problems := map[*Rule]bool{}, map[*Rule]error{}
@@ -171,7 +173,7 @@ func (p *planner) filterInstances(ctx context.Context, step func(context.Context
 	}
 	for _, planned := range p.instances {
 		if !mayBeValid[planned.rule] {
-			return problems[planned.rule]
+			p.invalidRule = cmp.Or(p.invalidRule, problems[planned.rule])
 		}
 	}
 	p.instances = kept
@@ -226,7 +228,6 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 	planned.statusIDs = series.ListIDs(statuses)
 	digest := xxhash.New()
 	fmt.Fprintln(digest, planned.expression, planned.rule.tolerance, planned.rule.start)
-	planned.definition = digest.Sum64()
 	for _, id := range planned.inputIDs {
 		// A derived stream can have filler until its status word arrives, and an alarm must not use that.
 		if writer := p.writers[id]; writer != nil && planned.rule.isAlarm() {

@@ -46,8 +46,10 @@ type Engine struct {
 // New plans rules, which are a result of LoadRules. It changes nothing. Only Run needs state.
 func New(ctx context.Context, connection *client.Client, rules []Rule, state *State, logger *slog.Logger) (_ *Engine, err error) {
 	e := &Engine{connection: connection, rules: rules, state: state, logger: logger, needsPlan: task.NewSignal()}
-	e.firstPlan, err = buildPlan(ctx, connection, rules)
-	return e, err
+	if e.firstPlan, err = buildPlan(ctx, connection, rules); err != nil {
+		return nil, err
+	}
+	return e, e.firstPlan.invalidRule // A later plan only omits such a rule, so that the others still follow new streams.
 }
 
 // PrintPlan prints each stream that the rules would write, and returns the problems.
@@ -62,6 +64,7 @@ func (e *Engine) PrintPlan(writer io.Writer) error {
 func (e *Engine) Run(ctx context.Context) error {
 	for current := e.firstPlan; current != nil; {
 		e.logProblems(current)
+		problemGauge.Set(float64(len(current.problems)))
 		planContext, cancel := context.WithCancel(ctx)
 		var group sync.WaitGroup
 		for isAlarm, run := range map[bool]func(context.Context, []*instance) error{true: e.runAlarms, false: e.runDerivedStreams} {
@@ -94,7 +97,10 @@ func (e *Engine) waitForOtherPlan(ctx context.Context, current *plan) *plan {
 		case !next.isEquivalent(current):
 			return next
 		case len(next.problems) > 0:
-			e.reportFailure(ctx, "a rule is still not running for some streams", next.problems[0])
+			e.logger.Error("a rule is not running for some streams", "problem_count", len(next.problems), "error", next.problems[0])
+		}
+		if err == nil {
+			problemGauge.Set(float64(len(next.problems)))
 		}
 	}
 	return nil
@@ -109,6 +115,7 @@ func (e *Engine) logProblems(current *plan) {
 // reportFailure logs each message at most once in failureLogInterval, and nothing after the end of ctx.
 func (e *Engine) reportFailure(ctx context.Context, message string, err error) {
 	if ctx.Err() == nil {
+		failureCounter.Inc()
 		limiter, _ := e.failureLogs.LoadOrStore(message, &rate.Sometimes{Interval: failureLogInterval})
 		limiter.(*rate.Sometimes).Do(func() { e.logger.Error(message, "error", err) })
 	}

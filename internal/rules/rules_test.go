@@ -1,9 +1,15 @@
 package rules
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"log/slog"
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +21,8 @@ import (
 
 	"github.com/phasordb/phasordb/series"
 )
+
+var discardingLogger = slog.New(slog.DiscardHandler)
 
 func loadText(t *testing.T, text string) ([]Rule, error) {
 	path := filepath.Join(t.TempDir(), "rules.toml")
@@ -162,7 +170,7 @@ func TestTailEqualsStoredPoints(t *testing.T) {
 
 func TestQueueSurvivesReopening(t *testing.T) {
 	directory := t.TempDir()
-	state, err := OpenState(directory)
+	state, err := OpenState(directory, discardingLogger)
 	require.NoError(t, err)
 	var events []event
 	for index := range 600 {
@@ -171,10 +179,72 @@ func TestQueueSurvivesReopening(t *testing.T) {
 	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
 	require.NoError(t, state.removeEvents("webhook/r", 300))
 	require.NoError(t, state.Close())
-	state, err = OpenState(directory)
+	state, err = OpenState(directory, discardingLogger)
 	require.NoError(t, err)
 	defer state.Close()
 	actual, err := state.peekEvents("webhook/r", 200)
 	require.NoError(t, err)
 	assert.Equal(t, events[300:500], actual)
+}
+
+func TestDamagedState(t *testing.T) {
+	path, events := filepath.Join(t.TempDir(), stateFileName), slices.Repeat([]event{{ID: "id", Value: []byte("59.5")}}, 60)
+	state, err := OpenState(filepath.Dir(path), discardingLogger)
+	require.NoError(t, err)
+	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
+	require.NoError(t, state.save(map[string]any{"alarm": alarmState{SampleTime: 1}}, nil))
+	require.NoError(t, state.Close())
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	pageSize := os.Getpagesize()
+	damages := map[string][]byte{"value": bytes.ReplaceAll(intact, []byte("59.5"), []byte("19.5")), "bucket": bytes.ReplaceAll(intact, []byte("webhook"), []byte("webhoop"))}
+	for start := pageSize; start < len(intact); start += pageSize {
+		damages[fmt.Sprint("truncated at ", start)] = intact[:start]
+		for _, filler := range []byte{0, 0xA5} {
+			damages[fmt.Sprint(filler, " at ", start)] = slices.Concat(intact[:start], bytes.Repeat([]byte{filler}, pageSize), intact[start+pageSize:])
+		}
+	}
+	for name, content := range damages {
+		path := filepath.Join(t.TempDir(), stateFileName)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		state, err := OpenState(filepath.Dir(path), discardingLogger)
+		require.NoError(t, err, name)
+		actual, err := state.peekEvents("webhook/r", 100)
+		require.NoError(t, err, name)
+		if _, err := os.Stat(path + ".damaged"); err == nil {
+			assert.Empty(t, actual, name)
+		} else {
+			assert.Equal(t, events, actual, name)
+		}
+		require.NoError(t, state.Close())
+	}
+}
+
+func TestAlarmWithWrongClock(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	newProgress := func(lastSample, changed time.Time) *alarmProgress {
+		return &alarmProgress{state: alarmState{SampleTime: lastSample.UnixNano()}, changed: intervalSet{{Start: changed.UnixNano(), End: changed.UnixNano() + 1}}}
+	}
+	taken, _ := newProgress(now.Add(time.Hour), now).takeInterval(now)
+	assert.Equal(t, now.UnixNano()+1, taken.End, "after a step back of the clock")
+
+	taiTime := now.Add(37 * time.Second)
+	progress := newProgress(now, taiTime)
+	_, exists := progress.takeInterval(now)
+	assert.False(t, exists)
+	taken, _ = progress.takeInterval(taiTime)
+	assert.Equal(t, taiTime.UnixNano()+1, taken.End, "a sample that was ahead of the clock")
+}
+
+func TestWebhookBodyIsNotAwaited(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // The context ends with the connection only after this.
+		response.(http.Flusher).Flush()
+		<-request.Context().Done()
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), webhookTimeout-time.Second)
+	defer cancel()
+	require.NoError(t, postEvents(ctx, server.URL, nil))
+	require.NoError(t, ctx.Err())
 }

@@ -1,14 +1,23 @@
 package rules
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
+	bbolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -16,6 +25,7 @@ import (
 const (
 	stateFileName = "rules.db"
 	stateVersion  = 1
+	checksumBytes = 8
 	recordBucket  = "records"
 	// The keys of records, other than the IDs of alarm streams.
 	versionKey = "version"
@@ -25,14 +35,27 @@ const (
 // State is the durable state of the rules. docs/internals/formats/rules-state.md describes it. It is safe for concurrent use.
 type State struct{ database *bbolt.DB }
 
-// OpenState opens or creates the state in directory, and locks it.
-func OpenState(directory string) (*State, error) {
+// OpenState opens or creates the state in directory, and locks it. It renames a damaged file and starts with an empty one, so that the alarms still run.
+func OpenState(directory string, logger *slog.Logger) (*State, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	database, err := bbolt.Open(filepath.Join(directory, stateFileName), 0o600, &bbolt.Options{Timeout: time.Second})
+	path := filepath.Join(directory, stateFileName)
+	database, err := openDatabase(path)
+	if errors.Is(err, bbolterrors.ErrTimeout) {
+		return nil, fmt.Errorf("another process uses %s", path)
+	}
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isSystemError && !isPathError {
+		damagedPath := path + ".damaged"
+		logger.Error("the state is damaged, so it starts empty, and its undelivered alarms are not sent", "renamed_to", damagedPath, "error", err)
+		failureCounter.Inc()
+		if err = os.Rename(path, damagedPath); err == nil {
+			database, err = openDatabase(path)
+		}
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or another process uses it: %w", filepath.Join(directory, stateFileName), err)
+		return nil, err
 	}
 	s, version := &State{database}, stateVersion
 	if err = s.loadRecord(versionKey, &version); err == nil && version != stateVersion {
@@ -48,6 +71,48 @@ func OpenState(directory string) (*State, error) {
 	return s, nil
 }
 
+// openDatabase reads all of the file, because bbolt has no checksums for its data pages, and panics or faults on a damaged one.
+func openDatabase(path string) (database *bbolt.DB, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("read %s: %v", path, cause)
+		}
+		if err != nil && database != nil {
+			database.Close()
+		}
+	}()
+	if database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second}); err != nil {
+		return nil, err
+	}
+	return database, database.View(func(transaction *bbolt.Tx) error {
+		if info, err := os.Stat(path); err != nil || info.Size() < transaction.Size() {
+			return cmp.Or(err, fmt.Errorf("the file is truncated, expected %d bytes", transaction.Size()))
+		}
+		err := transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(key, value []byte) error {
+				if len(value) < checksumBytes || binary.BigEndian.Uint64(value) != computeChecksum(bucketName, key, value[checksumBytes:]) {
+					return fmt.Errorf("a record of bucket %.80q has a wrong checksum", bucketName)
+				}
+				return nil
+			})
+		})
+		if err == nil {
+			for err = range transaction.Check() { // The channel must be drained.
+			}
+		}
+		return err
+	})
+}
+
+func computeChecksum(parts ...[]byte) uint64 {
+	digest := xxhash.New()
+	for _, part := range parts {
+		_, _ = digest.Write(part) // It cannot fail.
+	}
+	return digest.Sum64()
+}
+
 // Close releases the lock.
 func (s *State) Close() error { return s.database.Close() }
 
@@ -55,7 +120,7 @@ func (s *State) Close() error { return s.database.Close() }
 func (s *State) loadRecord(key string, target any) error {
 	return s.database.View(func(transaction *bbolt.Tx) error {
 		if bucket := transaction.Bucket([]byte(recordBucket)); bucket != nil && bucket.Get([]byte(key)) != nil {
-			return json.Unmarshal(bucket.Get([]byte(key)), target)
+			return json.Unmarshal(bucket.Get([]byte(key))[checksumBytes:], target)
 		}
 		return nil
 	})
@@ -101,7 +166,7 @@ func putRecord(transaction *bbolt.Tx, bucketName string, key []byte, record any)
 	if err != nil {
 		return err
 	}
-	return bucket.Put(key, value)
+	return bucket.Put(key, slices.Concat(binary.BigEndian.AppendUint64(nil, computeChecksum([]byte(bucketName), key, value)), value))
 }
 
 // peekEvents returns the oldest events of a queue, up to limit.
@@ -114,7 +179,7 @@ func (s *State) peekEvents(queue string, limit int) (events []event, _ error) {
 		cursor := bucket.Cursor()
 		for key, value := cursor.First(); key != nil && len(events) < limit; key, value = cursor.Next() {
 			events = append(events, event{})
-			if err := json.Unmarshal(value, &events[len(events)-1]); err != nil {
+			if err := json.Unmarshal(value[checksumBytes:], &events[len(events)-1]); err != nil {
 				return err
 			}
 		}
@@ -145,7 +210,6 @@ type derivedCheckpoint struct {
 }
 
 type derivedRecord struct {
-	Definition  uint64            `json:"definition"`
 	Fingerprint uint64            `json:"fingerprint"`
 	InputIDs    []series.StreamID `json:"input_ids"`
 	Pending     intervalSet       `json:"pending,omitempty"`

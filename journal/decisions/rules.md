@@ -32,9 +32,14 @@ streams of the range. More workers for the backlog (16 instead of 4) therefore m
 
 A change and the alarm's state are one bbolt transaction, and each rule has a queue for its stream and one for its webhook. The alarm's stream cannot be the queue, because it lacks the value,
 and the webhook would wait for its node. An alarm moves only forward: correcting it for late data would have to withdraw what a webhook has received.
-A sample far in the future would make it ignore all correct ones, so it ignores that sample instead.
+A sample in the future would make it ignore all correct ones until then. Ignoring samples over 10 s ahead left both failures: one sample 9 s ahead hid 9 s of correct ones,
+and a device on TAI, which is 37 s ahead, never raised an alarm. A sample now waits until it is at most 1 s ahead. The cost is a late alarm if the machine's clock is slow.
 
-Without a changed rule, a recomputation starts at the first input point. The inputs before it may have expired, and the derived points would be the only record.
+## Expired inputs
+
+Derived points whose inputs have expired are the only record. The first design started each recomputation at the earliest input point. That deleted them if only one of two inputs had expired,
+after a late write in the expired period, and after any edit of the expression. It also stored filler whose status words had expired.
+Each read now returns the end of the expired period with its points, and a job deletes nothing before it. That needs no second hash of the rule.
 
 ## Measurements
 

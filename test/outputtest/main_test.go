@@ -34,6 +34,9 @@ func TestOutputs(t *testing.T) {
 	t.Run("replay", f.testReplay)
 	t.Run("derived", f.testDerivedStreams)
 	t.Run("alarms", f.testAlarms)
+	t.Run("missed", f.testMissedAlarms)
+	t.Run("duplicates", f.testDuplicateCollectors)
+	t.Run("expiry", f.testExpiredInputs)
 	t.Run("refusals", f.testRefusedRules)
 	t.Run("live", f.testLive)
 }

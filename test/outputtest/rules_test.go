@@ -175,10 +175,10 @@ func (f *fixture) testDerivedStreams(t *testing.T) {
 	rules.terminate(t)
 	require.NoError(t, os.RemoveAll(path+".state"))
 	inputs = inputs[:len(inputs)-5]
-	for _, stream := range inputs {
-		writeRandomPoints(stream, -300, 1) // A lost state leaves the points before the first input.
-	}
 	mutateInputs()
+	_, err = f.writer.DeleteInterval(t.Context(), series.Named("derived/b/V.angle"), series.Interval{Start: series.MinTime, End: start + 100*period})
+	require.NoError(t, err)
+	require.NoError(t, f.writer.Flush(t.Context()))
 	rules = f.startCommand(t, "rules", path)
 	waitUntilAllEqual()
 
