@@ -68,6 +68,14 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 	if err := r.emptyOrphans(ctx, saved); err != nil {
 		return err
 	}
+	for _, planned := range instances {
+		if planned.tagUpdate != nil {
+			if err := e.connection.UpdateTags(ctx, []series.StreamID{planned.output.ID}, planned.tagUpdate); err != nil && !series.HasCode(err, series.CodeNotFound) {
+				return err
+			}
+			planned.tagUpdate = nil
+		}
+	}
 	if len(instances) == 0 {
 		return r.saveCheckpoint()
 	}

@@ -206,6 +206,10 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 	case stored.Tags["unit"] != tags["unit"] && tags["unit"] != "" || (stored.Tags["kind"] == "alarm") != (tags["kind"] == "alarm"):
 		return series.Errorf(series.CodeInvalid, "the stream has unit=%q and kind=%q, and the result has %q and %q; correct its tags, or delete it",
 			stored.Tags["unit"], stored.Tags["kind"], tags["unit"], tags["kind"])
+	case !planned.rule.isAlarm() && (stored.Tags["side"] != tags["side"] || stored.Tags["ratio"] != tags["ratio"]):
+		planned.tagUpdate = map[string]string{"side": tags["side"], "ratio": tags["ratio"]}
+		maps.Copy(stored.Tags, planned.tagUpdate)
+		maps.DeleteFunc(stored.Tags, func(_, value string) bool { return value == "" })
 	}
 	return planned.output.Validate()
 }

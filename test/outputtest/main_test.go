@@ -36,6 +36,7 @@ func TestOutputs(t *testing.T) {
 	t.Run("alarms", f.testAlarms)
 	t.Run("missed", f.testMissedAlarms)
 	t.Run("duplicates", f.testDuplicateCollectors)
+	t.Run("ratio", f.testChangedRatio)
 	t.Run("expiry", f.testExpiredInputs)
 	t.Run("refusals", f.testRefusedRules)
 	t.Run("live", f.testLive)

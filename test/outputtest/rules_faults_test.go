@@ -79,6 +79,26 @@ store = "derived/results/copy"
 	f.waitForValues(t, "derived/results/sum", 11, 405, 22, 304)
 }
 
+func (f *fixture) testChangedRatio(t *testing.T) {
+	voltage := newStream("derived/ratio/V", "unit", "V", "side", "secondary", "ratio", "10")
+	f.writePoints(t, voltage, []int64{1}, 1)
+	const rule = "[[rule]]\nname = %q\nexpression = '%s'\nstore = 'derived/ratio/%[1]s'\n"
+	content := fmt.Sprintf(rule, "twice", `2 * "derived/ratio/V"`) + fmt.Sprintf(rule, "square", `"derived/ratio/twice" * "derived/ratio/twice"`)
+	rules := f.startCommand(t, "rules", writeFile(t, content))
+	f.waitForValues(t, "derived/ratio/square", 400)
+	for _, change := range []struct {
+		side, ratio string
+		expected    float64
+	}{{"secondary", "20", 1600}, {"", "", 4}} {
+		require.NoError(t, f.connection.UpdateTags(t.Context(), []series.StreamID{voltage.ID}, map[string]string{"side": change.side, "ratio": change.ratio}))
+		require.NoError(t, rules.Process.Signal(syscall.SIGHUP))
+		f.waitForValues(t, "derived/ratio/square", change.expected)
+		queried, err := f.queryQuantity(t, `"derived/ratio/twice" * "derived/ratio/twice"`, 0)
+		require.NoError(t, err)
+		assert.Equal(t, []float64{change.expected}, queried.Values)
+	}
+}
+
 // testDuplicateCollectors has two runs, which differ in whether the second of three frames is filler.
 func (f *fixture) testDuplicateCollectors(t *testing.T) {
 	streams := []series.Stream{newStream("alarm/pair::status"), newStream("alarm/pair::frequency")}
