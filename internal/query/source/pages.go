@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
@@ -28,6 +29,9 @@ const (
 	// with pages that just hold an event, so that all of them are read at once.
 	sortedGroupStreamCount = 2 * maxGroupStreamCount
 	sortedPageBytes        = 4 << 10
+	// The owners share their time equally among calls, so groups that start together also end together. These start at about the
+	// rate at which they are consumed, so that the first is encoded while the others are read.
+	sortedGroupDelay = 25 * time.Millisecond
 	// In any other order, a scan of more than one group starts with a shared round, in which each call has whole ranges.
 	// The owners cut the leaves of its small pages to the interval. See journal/decisions/fleet-reads.md.
 	sharedRoundBytes     = 96 << 20
@@ -102,7 +106,9 @@ func (r Reader) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest,
 		for position, index := range indexes {
 			target := &targets[position]
 			target.Stream, target.Interval, request.Targets[position] = cursors[index].id[:], cursors[index].remainder, target
-			target.Threshold = r.thresholds[cursors[index].id]
+			if target.Threshold = r.thresholds[cursors[index].id]; query.GetNearest() != nil {
+				target.Interval = nil // The owner would ignore it.
+			}
 		}
 		response, err := owner.Query(ctx, request)
 		if err != nil {
@@ -222,14 +228,19 @@ func (r Reader) startGroup(ctx context.Context, query *pb.QueryRequest, unstarte
 	count := min(max(roundBytes/max(streamBytes, 1), minGroupStreamCount), maxGroupStreamCount)
 	count = min(budget.ScaleBatch(ctx, count), len(unstarted))
 	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/count, minPageBytes)
+	var delay time.Duration
 	if streamBytes == 0 && !unstarted[0].isStarted && start+len(unstarted) > maxGroupStreamCount { // No shared round has preceded.
 		count, pageBytes = min(budget.ScaleBatch(ctx, sortedGroupStreamCount), len(unstarted)), sortedPageBytes
+		delay = sortedGroupDelay * time.Duration(start) / sortedGroupStreamCount
 	}
 	group := startedGroup{cursors: unstarted[:count], expectedBytes: count * pageBytes}
 	if streamBytes > 0 {
 		group.expectedBytes = count * min(streamBytes/2+1, pageBytes)
 	}
 	group.rounds = task.Prefetch(ctx, r.scheduler, func(yield func([]pagePart, error) bool) {
+		if delay > 0 {
+			r.scheduler.Sleep(ctx, delay)
+		}
 		cursors, selected := group.cursors, group.cursors
 		if cursors[0].isStarted {
 			selected = nil

@@ -60,7 +60,9 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 		return err
 	}
 	var hasConflicts func() bool
-	b.reader, hasConflicts = b.reader.WatchConflicts(b.interval)
+	if request.GetNearest() == nil { // That search passes points that it does not return.
+		b.reader, hasConflicts = b.reader.WatchConflicts(b.interval)
+	}
 	switch kind := request.Kind.(type) {
 	case *pb.QueryRequest_Raw_:
 		if len(kind.Raw.GetRun()) > 0 {
@@ -90,7 +92,7 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 	if request.GetDescribe() == nil {
 		b.page.StatusUse = pb.Page_STATUS_USE_IGNORED
 	}
-	if request.GetNearest() == nil { // That search passes points that it does not return.
+	if hasConflicts != nil {
 		b.page.HasConflicts = b.page.HasConflicts || hasConflicts()
 	}
 	if errors.Is(err, errPageFull) {
