@@ -92,6 +92,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Queries are stateless pages of compressed blocks](decisions/query-pages.md)
 - [One query layer](decisions/query-layer.md)
 - [Fleet-wide reads](decisions/fleet-reads.md)
+- [Tuning the reads](decisions/read-tuning.md)
 - [Cold zoom](decisions/cold-zoom.md)
 - [Rows of a join, and gaps in an excursion](decisions/joins-and-gaps.md)
 - [Phasor quantities](decisions/phasor-quantities.md)

@@ -106,7 +106,7 @@ func (r *run) runReadsAlone(ctx context.Context, prefix string) (err error) {
 			return err
 		}
 		for _, result := range results {
-			r.report.FleetReads = append(r.report.FleetReads, FleetReadReport{Name: result.Name, State: "peer", DurationMs: result.DurationMs})
+			r.addReadReport(FleetReadReport{Name: result.Name, State: "peer", DurationMs: result.DurationMs})
 		}
 	}
 	return nil
@@ -157,6 +157,13 @@ func (r *run) runReadsBesideLoad(ctx context.Context, stop <-chan struct{}) (err
 	return err
 }
 
+// addReadReport also logs report, which an interrupted run would lose.
+func (r *run) addReadReport(report FleetReadReport) {
+	slog.Info("timed a read", "name", report.Name, "state", report.State, "duration_ms", int(report.DurationMs),
+		"node_cpu_ms", int(1000*report.NodeCPUSeconds), "get_count", report.GetCount)
+	r.report.FleetReads = append(r.report.FleetReads, report)
+}
+
 func (r *run) measureRead(ctx context.Context, query *fleetreads.Query, state string) error {
 	countReads := func() (count, sizeBytes int64) { return 0, 0 }
 	if store, isProxied := r.objectStore.(*s3proxy.Store); isProxied {
@@ -173,6 +180,6 @@ func (r *run) measureRead(ctx context.Context, query *fleetreads.Query, state st
 	report.NodeCPUSeconds = meter.Sample()[localcluster.RoleNode].CPUSeconds
 	count, sizeBytes := countReads()
 	report.GetCount, report.ReadBytes = count-countBefore, sizeBytes-bytesBefore
-	r.report.FleetReads = append(r.report.FleetReads, report)
+	r.addReadReport(report)
 	return check()
 }
