@@ -99,11 +99,14 @@ func ChangeRetentionRule(rule series.RetentionRule, isRemoved bool) Decision {
 }
 
 // SetRetention sets the rule of the empty prefix, without statistics. A retention of 0 removes all rules.
+// It refuses to replace a rule with statistics, because its caller has confirmed only the deletion of points, and release 0.4.0 cannot print that rule.
 func SetRetention(retention time.Duration) Decision {
-	if retention != 0 {
-		return ChangeRetentionRule(series.RetentionRule{RawAge: retention}, false)
-	}
 	return func(state *State) ([]Step, error) {
+		if rules := state.Settings.ListRetentionRules(); retention != 0 && len(rules) > 0 && rules[0].Prefix == "" && rules[0].StatisticsWidth > 0 {
+			return nil, series.Errorf(series.CodeInvalid, "that would also delete the statistics of the rule of the empty prefix; use phasordb retention set --prefix ''")
+		} else if retention != 0 {
+			return ChangeRetentionRule(series.RetentionRule{RawAge: retention}, false)(state)
+		}
 		if next := state.Settings.WithoutRetention(); next != state.Settings {
 			return []Step{{Settings: &next}}, nil
 		}

@@ -41,6 +41,7 @@ func TestRetentionRules(t *testing.T) {
 
 	general.StatisticsWidth = time.Minute
 	require.NoError(t, apply(ChangeRetentionRule(general, false)))
+	require.ErrorContains(t, apply(SetRetention(2*time.Hour)), "delete the statistics")
 	require.Equal(t, []series.RetentionRule{general, summarized}, state.Settings.ListRetentionRules())
 	require.NoError(t, apply(ChangeRetentionRule(series.RetentionRule{}, true)))
 	require.Equal(t, []series.RetentionRule{summarized}, state.Settings.ListRetentionRules())

@@ -58,11 +58,12 @@ func (e *Executor) Aggregate(ctx context.Context, plan *Plan) (result AggregateR
 	if fullTurn != 0 {
 		return result, invalidf("angles rotate within a window, so their aggregate excludes width and max_windows; pass rate instead")
 	}
+	calibrations := quantity.SplitCalibrations(data.quantities) // The summaries and the kept statistics have stored values.
 	windows, err := e.scanDatasetWindows(ctx, data)
 	if err != nil {
 		return result, err
 	}
-	aggregates, err := e.aggregateWindows(ctx, windows.Parts)
+	aggregates, err := e.aggregateWindows(ctx, windows.Parts, calibrations)
 	result.Result = Result[[]series.Aggregate]{data.streams, func(yield func([]series.Aggregate, error) bool) { yield(aggregates, nil) }, windows.Context}
 	return result, err
 }
@@ -186,13 +187,13 @@ type windowAggregate struct {
 	means []float64
 }
 
-func (e *Executor) aggregateWindows(ctx context.Context, parts iter.Seq2[windowPart, error]) ([]series.Aggregate, error) {
+func (e *Executor) aggregateWindows(ctx context.Context, parts iter.Seq2[windowPart, error], calibrations []quantity.Calibration) ([]series.Aggregate, error) {
 	byStart, heldCount, reservedCount := map[int64]*windowAggregate{}, 0, 0
 	for part, err := range parts {
 		if err != nil {
 			return nil, err
 		}
-		for _, window := range part.Data {
+		for _, window := range calibrations[part.StreamIndex].ConvertWindows(quantity.ListRemainingWindows(part.Data)) {
 			if window.Count == 0 {
 				continue
 			}

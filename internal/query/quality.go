@@ -80,6 +80,16 @@ func (e *Executor) appendQualityReports(ctx context.Context, reports []series.Qu
 	if err != nil {
 		return nil, err
 	}
+	var emptyIDs []series.StreamID
+	for index, last := range lastPoints {
+		if last == nil {
+			emptyIDs = append(emptyIDs, streams[index].ID)
+		}
+	}
+	// Unlike FindNearestTimes, this warns if the last point has expired.
+	if _, err := e.Reader.Nearest(ctx, emptyIDs, interval.End, series.Backward); err != nil {
+		return nil, err
+	}
 	measured, stoppedAfter := Completeness{Reports: make([]series.CompletenessReport, len(streams))}, float64(minStoppedAfter)
 	if check.Rate > 0 {
 		stoppedAfter = max(stoppedAfter, stoppedPeriodCount*float64(time.Second)/check.Rate)

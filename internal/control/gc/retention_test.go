@@ -24,6 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 // The devices have 120 frames a second in the first deviceSeconds of each of these hours before the test. The rules keep the points of the last.
@@ -259,4 +260,48 @@ func TestRetentionRules(t *testing.T) {
 		}, waitTimeout, 100*time.Millisecond)
 		c.requireOutput("Retention is off", "retention", "off")
 	})
+}
+
+// The node has the default flush interval, so a correction and a deletion are still buffered when the rule is set.
+func TestRuleAfterCorrections(t *testing.T) {
+	ctx, start := t.Context(), time.Now().Add(-72*time.Hour).Truncate(24*time.Hour).UnixNano()
+	c, nextHour := &testCluster{t: t, Cluster: clustertest.Start(t, localcluster.Config{NodeCount: 1, RangeCount: 2})}, start+int64(time.Hour)
+	c.client = c.ConnectClient(ctx)
+	c.writer = c.client.NewWriter(client.WriterOptions{RetryTimeout: waitTimeout})
+	voltage, status := series.Named("old/V"), series.Named("old/status")
+	voltage.Tags = map[string]string{"unit": "V", "scale": "-2"}
+	write := func(stream series.Stream, times []int64, values ...float64) {
+		require.NoError(t, c.writeRun(ctx, []series.Stream{stream}, series.Points{Times: times, Values: values}))
+	}
+	write(voltage, []int64{start, start + 1, start + 2, start + 3, nextHour}, 1, 100, 100, 3, 2)
+	write(status, []int64{start}, 0)
+	c.requireOutput("", "snapshot", "create", "backfill", "--prefix", "old/") // It flushes the nodes.
+	write(voltage, []int64{start + 1}, 2)
+	c.requireOutput("", "delete", voltage.Name, "--start", fmt.Sprint(start+2), "--end", fmt.Sprint(start+3))
+	queries := []string{"windows?stream=old/V&width=1h", "windows?stream=old/V&width=1d", "aggregate?stream=old/V&width=1h"}
+	readBodies := func() (bodies []string) {
+		for _, query := range queries {
+			_, warnings, body := c.get("%s", query)
+			require.NotContains(t, warnings, "expired", query)
+			bodies = append(bodies, body)
+		}
+		return bodies
+	}
+	expected := readBodies()
+	require.Contains(t, expected[2], `"min":[-6,-4]`)
+	c.requireOutput("", "retention", "set", "--prefix", "old/", "--raw", "1h", "--statistics", "1h:1y", "--yes")
+	require.Eventually(t, func() bool {
+		points, err := c.client.Raw(ctx, voltage.ID, series.AllTime)
+		return err == nil && len(points.Times) == 0
+	}, waitTimeout, 100*time.Millisecond)
+	require.Equal(t, expected, readBodies())
+
+	_, warnings, _ := c.get("quality?stream=old/V")
+	require.Contains(t, warnings, "expired", "the last point has expired")
+
+	write(status, []int64{nextHour}, 0)
+	require.Equal(t, expected, readBodies(), "a late word that flags nothing")
+	write(status, []int64{nextHour}, 0x8000)
+	_, _, body := c.get("%s", queries[0])
+	require.Contains(t, body, "status words were unknown")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
@@ -54,8 +55,8 @@ func (c Calibration) convertValue(stored float64) float64 {
 	return stored*c.scale + c.offset
 }
 
-// convertWindows applies convertValue to the extremes and the means of windows, which it modifies and returns.
-func (c Calibration) convertWindows(windows []series.Window) []series.Window {
+// ConvertWindows applies convertValue to the extremes and the means of windows, which it modifies and returns.
+func (c Calibration) ConvertWindows(windows []series.Window) []series.Window {
 	for index := range windows {
 		window := &windows[index]
 		first, second := c.convertValue(window.Min), c.convertValue(window.Max)
@@ -88,6 +89,18 @@ func (q *Quantity) splitCalibration() (*Quantity, Calibration) {
 	stored := FromStream(source.stream)
 	stored.inputs[0].status, stored.inputs[0].liveEnd = source.status, source.liveEnd
 	return stored, source.calibration
+}
+
+// SplitCalibrations replaces each of quantities that only scales and offsets a stored stream by that stream, and returns what it has omitted.
+func SplitCalibrations(quantities []*Quantity) []Calibration {
+	calibrations := slices.Repeat([]Calibration{identityCalibration}, len(quantities))
+	for index, q := range quantities {
+		if stored, calibration := q.splitCalibration(); stored != nil && calibration != identityCalibration {
+			stored.inputs[0].parentStatus = q.result.input.parentStatus
+			quantities[index], calibrations[index] = stored, calibration
+		}
+	}
+	return calibrations
 }
 
 // addScaledInput is addInput with the scale and the offset of stream, but without its angle offset.

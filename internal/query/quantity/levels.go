@@ -97,7 +97,7 @@ func selectEdge[T any](elements []T, isEnd bool) []T {
 func (s *Search) convertLevelWindows(ctx context.Context, searched *Quantity, grid WindowGrid, windows []series.Window) ([]series.Window, error) {
 	intervals := []series.Interval{grid.Interval}
 	if stored, calibration := searched.splitCalibration(); stored != nil {
-		windows = calibration.convertWindows(windows)
+		windows = calibration.ConvertWindows(windows)
 		var err error
 		if intervals, err = s.listFlaggedWindows(ctx, stored, grid); err != nil {
 			return nil, err

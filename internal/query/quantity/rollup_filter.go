@@ -2,6 +2,8 @@ package quantity
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/rollup"
@@ -49,7 +51,7 @@ func (f windowFilter) addRollups(ctx context.Context, intervals []series.Interva
 
 func (f windowFilter) addAdjacentRollups(ctx context.Context, intervals []series.Interval, state *windowAggregator) error {
 	covered := series.Interval{Start: intervals[0].Start, End: min(intervals[len(intervals)-1].End, f.rollups.Span.End)}
-	for part, err := range f.reader.Source.ScanRollups(ctx, f.stored.Stream.ID, covered) {
+	for part, err := range f.reader.scanRollups(ctx, f.stored, covered) {
 		if err != nil {
 			return err
 		}
@@ -68,6 +70,40 @@ func (f windowFilter) addAdjacentRollups(ctx context.Context, intervals []series
 	return nil
 }
 
+// scanRollups is Source.ScanRollups. It fails if a status word excludes a time among rollups that were computed without it.
+func (r Reader) scanRollups(ctx context.Context, stored *Quantity, interval series.Interval) iter.Seq2[series.Part[[]rollup.Rollup], error] {
+	return func(yield func(series.Part[[]rollup.Rollup], error) bool) {
+		for part, err := range r.Source.ScanRollups(ctx, stored.Stream.ID, interval) {
+			if err == nil && r.StatusMask != 0 && stored.inputs[0].getColumnKey().isFiltered {
+				err = r.checkLateWords(ctx, stored, part.Data)
+			}
+			if !yield(part, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (r Reader) checkLateWords(ctx context.Context, stored *Quantity, rollups []rollup.Rollup) error {
+	for index := 0; index < len(rollups); index++ {
+		if rollups[index].HasStatus {
+			continue
+		}
+		start := rollups[index].First
+		for index+1 < len(rollups) && !rollups[index+1].HasStatus {
+			index++
+		}
+		grid := CoverInterval(series.Interval{Start: start, End: rollups[index].Last + 1})
+		words, err := r.Source.Windows(ctx, stored.inputs[0].status.ID, grid.Interval, grid.Width)
+		if err != nil {
+			return err
+		} else if slices.ContainsFunc(words, r.mayExclude) {
+			return invalidf("the points of stream %q have expired while their status words were unknown, so their statistics need exclude_status=none", stored.Stream.Name)
+		}
+	}
+	return nil
+}
+
 // addRollup adds the samples of next that r does not exclude. It fails if a rollup cannot give those of one window.
 func (r Reader) addRollup(stored *Quantity, next *rollup.Rollup, state *windowAggregator) error {
 	totals, name := &next.Totals, stored.Stream.Name
@@ -77,8 +113,6 @@ func (r Reader) addRollup(stored *Quantity, next *rollup.Rollup, state *windowAg
 	case r.StatusMask == 0 || !stored.inputs[0].getColumnKey().isFiltered:
 	case r.StatusMask != series.BadStatusMask:
 		return invalidf("the points of stream %q have expired, and their statistics allow only exclude_status=bad or none", name)
-	case !next.HasStatus:
-		return invalidf("the points of stream %q have expired while their status words were unknown, so their statistics need exclude_status=none", name)
 	default:
 		totals = &next.Unflagged
 	}

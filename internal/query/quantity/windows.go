@@ -48,7 +48,7 @@ func (r Reader) ScanWindows(ctx context.Context, q *Quantity, grid WindowGrid, m
 		if extents[0].Width > 0 {
 			expired.End = min(max(extents[0].Span.End, expired.Start), expired.End)
 			remaining.Start = expired.End
-			for part, err := range r.Source.ScanRollups(ctx, q.Stream.ID, expired) {
+			for part, err := range r.scanRollups(ctx, q, expired) {
 				for index := 0; index < len(part.Data) && err == nil; index++ {
 					err = r.addRollup(q, &part.Data[index], state)
 				}

@@ -24,9 +24,7 @@ import (
 // Owner is a node during the life of one journal. Its changes fail once that journal is closed.
 type Owner interface {
 	maintenance.Owner
-	// FlushRanges flushes the node, and ignores the failure of a range that is not in indexes.
-	// Like the next two methods, it fails instead of waiting for the end of an outage of the object store.
-	FlushRanges(ctx context.Context, indexes []uint32) error
+	// Like FlushRanges, the next two methods fail instead of waiting for the end of an outage of the object store.
 	// ReadFlushedRanges returns, for each of indexes, a record whose root holds every write acknowledged before the call.
 	ReadFlushedRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State) ([]*cluster.Range, error)
 	// CommitUndoStep is that of flush.Flusher.

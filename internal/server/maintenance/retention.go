@@ -56,15 +56,52 @@ func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, s
 	}
 	now, err := s.readSafeTime(ctx, owner.GetJournal(), startTime, true)
 	if err == nil {
-		pass := &expiryPass{Service: s, owner: owner, settings: settings, planned: new(tree.Expiry)}
-		hasMore, err = pass.run(ctx, tree.ExpiryPolicy{
-			GetCutoffs: func(stream series.Stream) tree.Cutoffs { return rules.ComputeCutoffs(stream, now) }, ReadFlags: s.ReadFlags,
-		})
+		indexes, flushError := s.flushBeforeExpiry(ctx, owner, settings, now)
+		pass := &expiryPass{Service: s, owner: owner, settings: settings, planned: new(tree.Expiry), rangeError: flushError}
+		hasMore, err = pass.run(ctx, indexes, tree.ExpiryPolicy{ReadFlags: s.ReadFlags, GetCutoffs: func(stream series.Stream) tree.Cutoffs {
+			cutoffs := rules.ComputeCutoffs(stream, now)
+			if flushError != nil {
+				return tree.NewCutoffs(cutoffs.StatisticsBefore)
+			}
+			return cutoffs
+		}})
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrSettingsChanged) {
 		slog.Warn("some points could not expire; retrying", "error", err)
 	}
 	return hasMore
+}
+
+// expiryScope determines the points that a pass of the retention summarizes.
+type expiryScope struct {
+	settings cluster.Settings
+	indexes  []uint32
+	// cutoffs has an element for each rule with statistics.
+	cutoffs []int64
+}
+
+// flushBeforeExpiry returns the ranges of a pass. Unless it fails, their trees hold each write, deletion and tag that was acknowledged
+// before the points became due at now. A rollup cannot be corrected, so a mutation that is still buffered would be lost, or remove its whole window.
+func (s *Service) flushBeforeExpiry(ctx context.Context, owner Owner, settings cluster.Settings, now int64) ([]uint32, error) {
+	scope, last := expiryScope{settings: settings}, s.flushedScope
+	for _, record := range s.ConfigStore.Snapshot().Ranges {
+		if record.Owner == owner.GetJournal().ID && len(record.Pending) == 0 {
+			scope.indexes = append(scope.indexes, record.Index)
+		}
+	}
+	for _, rule := range settings.ListRetentionRules() {
+		if rule.StatisticsWidth > 0 {
+			scope.cutoffs = append(scope.cutoffs, computeSummarizedCutoff(rule, now))
+		}
+	}
+	if len(scope.cutoffs) == 0 || settings == last.settings && slices.Equal(scope.indexes, last.indexes) && slices.Equal(scope.cutoffs, last.cutoffs) {
+		return scope.indexes, nil
+	}
+	err := owner.FlushRanges(ctx, scope.indexes)
+	if err == nil {
+		s.flushedScope = scope
+	}
+	return scope.indexes, err
 }
 
 // expiryPass plans the expiry of one range after another, and commits it in steps. Flushes continue while it plans.
@@ -78,9 +115,9 @@ type expiryPass struct {
 	hasCommitted            bool
 }
 
-func (p *expiryPass) run(ctx context.Context, policy tree.ExpiryPolicy) (hasMore bool, _ error) {
+func (p *expiryPass) run(ctx context.Context, indexes []uint32, policy tree.ExpiryPolicy) (hasMore bool, _ error) {
 	journal := p.owner.GetJournal().ID
-	for index := range uint32(len(p.ConfigStore.Snapshot().Ranges)) {
+	for _, index := range indexes {
 		state := p.ConfigStore.Snapshot()
 		if state.Settings != p.settings || p.commitError != nil || ctx.Err() != nil {
 			return false, p.commitError

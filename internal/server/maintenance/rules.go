@@ -16,7 +16,7 @@ type Rules []series.RetentionRule
 // FindRule returns the rule with the longest prefix of the name of stream. A stream
 // without a name can be any, so it has a rule only if one without statistics covers all names.
 func (r Rules) FindRule(stream series.Stream) (found series.RetentionRule, isFound bool) {
-	if stream.Name == "" && (len(r) != 1 || r[0].StatisticsWidth > 0) {
+	if isUnnamed := stream.Name == "" || stream.Name == stream.ID.String(); isUnnamed && (len(r) != 1 || r[0].StatisticsWidth > 0) {
 		return found, false
 	}
 	name := stream.WithCanonicalName().Name
@@ -40,6 +40,11 @@ func (r Rules) ComputeCutoffs(stream series.Stream, now int64) tree.Cutoffs {
 	if stream.Tags["kind"] == "status" || statusname.IsCandidate(stream.BaseName()) {
 		return tree.NewCutoffs(statisticsBefore)
 	}
-	pointsBefore := rollup.AlignDown(cluster.ComputeExpiryCutoff(rule.RawAge, cluster.MaxSummarizedStep, now), width)
+	pointsBefore := computeSummarizedCutoff(rule, now)
 	return tree.Cutoffs{PointsBefore: pointsBefore, StatisticsBefore: min(statisticsBefore, pointsBefore), Width: width}
+}
+
+// computeSummarizedCutoff returns the time before which a rule with statistics replaces points by rollups.
+func computeSummarizedCutoff(rule series.RetentionRule, now int64) int64 {
+	return rollup.AlignDown(cluster.ComputeExpiryCutoff(rule.RawAge, cluster.MaxSummarizedStep, now), int64(rule.StatisticsWidth))
 }

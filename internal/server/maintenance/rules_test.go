@@ -24,5 +24,7 @@ func TestCutoffs(t *testing.T) {
 		require.Equal(t, expected, rules.ComputeCutoffs(series.Named(name), now), name)
 	}
 	require.Equal(t, tree.NewCutoffs(int64(900*day)), rules[:1].ComputeCutoffs(series.Stream{}, now), "no name could have another rule")
+	id := series.IDFromName("a/kept/V")
+	require.Equal(t, tree.NewCutoffs(series.MinTime), rules.ComputeCutoffs(series.Stream{ID: id, Name: id.String()}, now), "the ID substitutes for an unknown name")
 	require.Equal(t, tree.NewCutoffs(series.MinTime), rules[1:2].ComputeCutoffs(series.Named("b"), now))
 }

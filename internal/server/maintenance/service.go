@@ -32,6 +32,8 @@ type Owner interface {
 	// MaintainTrees and ApplyDeferred are those of flush.Flusher.
 	MaintainTrees(flush.Maintenance) error
 	ApplyDeferred() error
+	// FlushRanges flushes the node, and ignores the failure of a range that is not in indexes.
+	FlushRanges(ctx context.Context, indexes []uint32) error
 }
 
 // ConfigStore is the part of *configstore.Store that a Service uses.
@@ -80,6 +82,8 @@ type Service struct {
 
 	expiryClock *expiryClock
 	relocations *task.Mailbox[[]string] // The objects that the collector asks to compact.
+	// flushedScope is that of the last pass of the retention whose flush has succeeded.
+	flushedScope expiryScope
 }
 
 // NewService returns a Service that does nothing before Start.

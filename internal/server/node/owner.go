@@ -61,7 +61,7 @@ func (inc *incarnation) MaintainTrees(work flush.Maintenance) error {
 // ApplyDeferred implements maintenance.Owner.
 func (inc *incarnation) ApplyDeferred() error { return inc.flusher.ApplyDeferred(inc.ctx) }
 
-// FlushRanges implements admin.Owner.
+// FlushRanges implements maintenance.Owner.
 func (inc *incarnation) FlushRanges(ctx context.Context, indexes []uint32) error {
 	return inc.flushHealth.WaitUnlessFailing(ctx, func(ctx context.Context) error {
 		err := inc.flushWithSpilled(ctx, func(index uint32) bool { return slices.Contains(indexes, index) })

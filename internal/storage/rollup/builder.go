@@ -9,6 +9,8 @@ import (
 
 // Flags holds the times that a status stream flags. They are compressed, because a device can flag all of its frames.
 type Flags struct {
+	// Span covers the words that were read. Those of a rollup outside it are unknown, because they can still arrive.
+	Span   series.Interval
 	blocks [][]byte
 	recent []int64
 }
@@ -117,7 +119,8 @@ func (b *Builder) extendRollup(points series.Points) {
 // Finish emits the last rollup.
 func (b *Builder) Finish() {
 	if b.current.Count > 0 {
-		b.current.FullTurn, b.current.HasStatus = b.FullTurn, b.Flags != nil
+		b.current.FullTurn = b.FullTurn
+		b.current.HasStatus = b.Flags != nil && b.current.First < b.Flags.Span.End && b.current.Last >= b.Flags.Span.Start
 		b.current.finish()
 		b.Emit(&b.current)
 	}

@@ -51,7 +51,7 @@ func BenchmarkRollups(b *testing.B) {
 					return Cutoffs{PointsBefore: clock.Time(rate * secondCount), StatisticsBefore: series.MinTime, Width: int64(scenario.width)}
 				},
 				ReadFlags: func(_ context.Context, streams []series.Stream, _ series.Interval) ([]*rollup.Flags, error) {
-					return slices.Repeat([]*rollup.Flags{{}}, len(streams)), nil
+					return slices.Repeat([]*rollup.Flags{{Span: series.AllTime}}, len(streams)), nil
 				},
 			}
 			objects.storeUsage = storeUsage{}

@@ -30,7 +30,7 @@ func isTimeFlagged(time int64) bool { return time%97 < 9 && time%97 > -9 || time
 // planExpiry returns one step, in which isTimeFlagged selects the flagged samples.
 func (r *testRange) planExpiry(cutoffs Cutoffs) (work Maintenance, hasMore bool) {
 	readFlags := func(_ context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
-		flags := new(rollup.Flags)
+		flags := &rollup.Flags{Span: interval}
 		for time := max(interval.Start, interval.End-1<<16); time < interval.End && cutoffs.Width <= commonWidth; time++ {
 			if isTimeFlagged(time) {
 				flags.AddTime(time)
