@@ -158,6 +158,25 @@ func TestScenarioRetentionKeepsPointsAfterARestartWithFastClocks(t *testing.T) {
 	runScript(t, settings, restartWithFastClocks)
 }
 
+// Setting the retention advances the expiry clock, so only the clocks of the replicas protect the points.
+func TestScenarioOneCorrectClockPreventsEarlyExpiry(t *testing.T) {
+	const retention = 24 * time.Hour
+	settings := MakeDefaultSettings()
+	settings.Node.FlushInterval = 200 * time.Millisecond
+	runScript(t, settings, func(c *Cluster) {
+		for _, node := range c.Nodes {
+			node.Host.LosePower(time.Second)
+			node.Host.StepClock(2 * retention)
+		}
+		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+			u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+			_, err := callUntilAnswered(ctx, u, (*nodeService).SetRetention, &pb.SetRetentionRequest{Retention: int64(retention)})
+			return cmp.Or(err, u.checkContent(ctx))
+		})
+		c.Sleep(2 * time.Second)
+	})
+}
+
 func restartWithFastClocks(c *Cluster) {
 	const retention = 24 * time.Hour
 	c.runUndoClient(func(u *undoClient, ctx context.Context) error {

@@ -20,6 +20,7 @@ const (
 	minDigestedPoints = 4 << 10
 	// maxStatusWindowRatio bounds the summaries of a status stream for each window of a sparser stream.
 	maxStatusWindowRatio = 4
+	maxExpiryRetries     = 3
 )
 
 // FilteredWindow is a window without its excluded samples. If it has no others, its counts are 0.
@@ -64,6 +65,10 @@ func (r Reader) FilterWindows(ctx context.Context, stored *Quantity, grid Window
 		filter.fullTurn = stored.GetFullTurn()
 	}
 	filtered, err := filter.filterWindows(ctx, grid, windows, selectScanCount(ctx))
+	// If points expire after the filter has read the extent of the rollups, the parts of a window can divide the new ones.
+	for retry := 0; retry < maxExpiryRetries && series.HasCode(err, series.CodeInvalid); retry++ {
+		filtered, err = filter.filterWindows(ctx, grid, windows, selectScanCount(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -149,6 +149,35 @@ func TestFilteredWindows(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2500, actual[0].Count)
 	})
+	t.Run("SurviveAnExpiry", func(t *testing.T) {
+		stored, statuses := FromStream(series.Named("V")), make([]float64, frameCount)
+		stored.inputs[0].status, statuses[7] = series.Named("status"), 0x8000
+		columns := map[series.StreamID][]float64{stored.Stream.ID: make([]float64, frameCount), series.IDFromName("status"): statuses}
+		source := expiringSource{frameSource{columns: columns, readCount: new(atomic.Int64)}, stored.Stream.ID, new(atomic.Int64)}
+		actual, err := Reader{Source: source, StatusMask: series.BadStatusMask}.FilterWindows(t.Context(), stored,
+			WindowGrid{series.Interval{End: frameCount}, frameCount}, MeanAuto, []series.Window{{Count: frameCount}})
+		require.NoError(t, err)
+		require.EqualValues(t, frameCount-1, actual[0].Count)
+	})
+}
+
+// expiringSource refuses the windows of the stream id until the extent of its rollups has been read again.
+type expiringSource struct {
+	frameSource
+	id               series.StreamID
+	descriptionCount *atomic.Int64
+}
+
+func (s expiringSource) DescribeStatistics(ctx context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
+	s.descriptionCount.Add(1)
+	return s.frameSource.DescribeStatistics(ctx, ids)
+}
+
+func (s expiringSource) Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error) {
+	if id == s.id && s.descriptionCount.Load() < 2 {
+		return nil, invalidf("a bound divides a rollup")
+	}
+	return s.frameSource.Windows(ctx, id, interval, width)
 }
 
 func (frameSource) GetScheduler() task.Scheduler { return task.System }
