@@ -45,8 +45,12 @@ On 32 cores with 64 nodes, and a pair of collectors:
 | `067bd456` | 16 s without faults | 2.13 | 65; 209 ms |
 | `b8852173`, before the last row above | 16 s without faults | 1.30 | 44; 79 ms |
 | `b8852173` | `fleet-devices-keys` | 1.33 | 39; 90 ms |
+| `4e4efc31`, with all changes | `fleet-devices-keys`, three seeds | 1.33, 1.26, 1.25 | 41; 92, 38; 92 and 37; 87 ms |
 
-In that last run, 25 of the 35 samples above 80 ms were in the two periods of 3 s with a kill.
+Both goals are missed. Over half of the samples above 80 ms were in two periods of 3 s, each with the kill of a host.
+
+The last row of changes was expected to save 0.2 cores, and saved at most 0.08. In the profile, sending fell from 0.15 to 0.07 cores and garbage collection from 0.12 to 0.06.
+But reading rose from 0.45 to 0.50, and with ten shards the spool from 0.04 to 0.08 and scheduling from 0.04 to 0.07.
 
 ## Not built
 
