@@ -41,7 +41,7 @@ func ConvertParts[T, Converted any](result Result[series.Part[T]], convert func(
 // selectPoints is selectDataset for a result with points.
 func (e *Executor) selectPoints(ctx context.Context, plan *Plan) (dataset, error) {
 	data, err := e.selectDataset(ctx, plan)
-	if err != nil || !plan.Status.OmitsPoints {
+	if err != nil || !plan.Status.OmitsPoints || plan.isAnalysis() { // An analysis omits flagged samples by default.
 		return data, err
 	}
 	data, err = e.findDefaultStatuses(ctx, plan, e.prefetchStatuses(ctx, plan, data.streams), data.streams, data.interval)

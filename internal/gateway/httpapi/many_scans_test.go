@@ -95,6 +95,8 @@ func testLongScans(t *testing.T, s *testServer) {
 	sliced := s.fetchSortedRows(t, "join?stream=long/V&rate=1")
 	require.Greater(t, len(sliced), 4000)
 	assert.Equal(t, sliced, s.fetchSortedRows(t, `join?quantity=V=1*"long/V"&rate=1`))
+	assert.Equal(t, sliced, s.fetchSortedRows(t, "join?stream=long/V&rate=1&exclude_status=auto"))
+	s.expectRows(t, map[string]string{`raw?quantity=1-"long/V"&exclude_status=auto&end=1`: "0,1"})
 	joined := strings.Join(s.fetchSortedRows(t, "batch/raw?prefix=long/&rate=1"), "\n")
 	assert.Contains(t, joined, "long/V,"+strings.Join(sliced, "\nlong/V,"))
 
