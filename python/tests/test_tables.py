@@ -86,12 +86,15 @@ def test_duckdb(tables: phasordb.Tables, expected: pd.DataFrame, row_counts: lis
     for condition, is_selected, is_pushed_down in [
         (f"name = '{names[0]}' AND time > {format_time(TIMES[7])}", (names == names[0]) & (times > TIMES[7]), True),
         (f"time BETWEEN {format_time(TIMES[3])} AND {format_time(TIMES[4])}", times.between(TIMES[3], TIMES[4]), True),
+        (f"time IN ({format_time(TIMES[3])}, {format_time(TIMES[4])})", times.isin(TIMES[3:5]), True),
         (f"name LIKE '{names[0][:-1]}%'", names == names[0], True),
         (f"name = '{names[0]}' OR value > 102", (names == names[0]) | (expected["value"] > 102), False),
     ]:
         row_counts.clear()
         require_equal(connection.sql(f"FROM points WHERE {condition}").df(), expected[is_selected])
         assert sum(row_counts) == (is_selected.sum() if is_pushed_down else len(expected)), condition
+    peaks = connection.sql("FROM points WHERE time IN (SELECT time FROM points WHERE value > 103)").df()
+    require_equal(peaks, expected[times.isin(times[expected["value"] > 103])])
     assert connection.sql("SELECT count(*) FROM points WHERE name = 'unknown'").fetchall() == [(0,)]
     assert connection.sql("SELECT count(*) FROM points JOIN streams USING (name) WHERE kv = '1'").fetchall() == [
         (1500,)

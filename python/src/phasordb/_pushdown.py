@@ -6,9 +6,35 @@ It answers yes if it cannot tell, which only widens a query.
 
 from collections.abc import Callable, Sequence
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
+
+MICROSECOND_SET_TYPE = pa.list_(pa.timestamp("us"))
+# The distances from a truncated time to those that it can stand for, and the extremes of them.
+ALL_OFFSETS = range(-999, 1000)
+EXTREME_OFFSETS = (-999, 999)
+
+
+def widen_time_sets(condition: ds.Expression, offsets: Sequence[int]) -> ds.Expression:
+    """Return `condition` with the nanoseconds at `offsets` from each time of its `is_in` calls.
+
+    DuckDB truncates the times of an IN list, and the keys of a small join, to microseconds. It repeats those filters
+    on the scanned rows. An expression exposes the options of its calls only in its pickled form, which is a table.
+    """
+    deserialize, (serialized,) = condition.__reduce__()
+    table = pa.ipc.open_file(serialized).read_all()
+    for index, column in enumerate(table.columns):
+        if pa.types.is_struct(column.type) and column.type[0].type == MICROSECOND_SET_TYPE:
+            (times, *options), names = column.chunk(0).flatten(), column.type.names
+            nanoseconds = np.add.outer(times.values.drop_null().cast(pa.int64()).to_numpy() * 1000, offsets)
+            widened = pa.ListArray.from_arrays([0, nanoseconds.size], pa.array(nanoseconds.ravel(), pa.timestamp("ns")))
+            table = table.set_column(index, "", pa.StructArray.from_arrays([widened, *options], names))
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_file(sink, table.schema) as writer:
+        writer.write_table(table)
+    return deserialize(sink.getvalue())
 
 
 def list_possible(condition: ds.Expression, guarantees: Sequence[ds.Expression], schema: pa.Schema) -> list[int]:

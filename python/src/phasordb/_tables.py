@@ -64,7 +64,11 @@ class ScanDataset(ds.Dataset):  # type: ignore[misc]
         return self._schema
 
     def scanner(self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: Any) -> ds.Scanner:
-        batches = self._read_batches(self._tables.plan_partitions(self._name, filter, self._schema))
+        bounds = None
+        if filter is not None:
+            bounds = _pushdown.widen_time_sets(filter, _pushdown.EXTREME_OFFSETS)
+            filter = _pushdown.widen_time_sets(filter, _pushdown.ALL_OFFSETS)
+        batches = self._read_batches(self._tables.plan_partitions(self._name, bounds, self._schema))
         return ds.Scanner.from_batches(batches, schema=self._schema, columns=columns, filter=filter)
 
     def to_batches(
