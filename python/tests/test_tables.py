@@ -18,6 +18,7 @@ import pyarrow.compute as pc
 import pytest
 
 import phasordb
+from phasordb import _tables
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*warnings of the query")
 
@@ -103,6 +104,15 @@ def test_duckdb(tables: phasordb.Tables, expected: pd.DataFrame, row_counts: lis
     windows = compute_windows(expected)
     actual = connection.sql(f"FROM windows WHERE time BETWEEN {format_time(TIMES[50])} AND {format_time(TIMES[250])}")
     require_equal(actual.df(), windows[windows["time"].between(TIMES[50], TIMES[250])])
+
+
+def test_scanner_waits_for_its_consumer(tables: phasordb.Tables, row_counts: list[int]) -> None:
+    reader = _tables.ScanDataset(tables, "points", _tables.POINT_SCHEMA).scanner().to_reader()
+    reader.read_next_batch()
+    tables.read_with_dask("windows").compute(scheduler="synchronous")  # An eager scanner reads on meanwhile.
+    row_counts.clear()
+    reader.read_all()
+    assert len(row_counts) > _tables.PREFETCHED_PARTITION_COUNT + 1
 
 
 def test_polars(tables: phasordb.Tables, expected: pd.DataFrame, row_counts: list[int]) -> None:

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import collections
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+import types
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent import futures
 from typing import TYPE_CHECKING, Any, Literal, Self, cast
 
@@ -53,6 +54,19 @@ def read_partition_frame(client: Client, schema: pa.Schema, partition: Partition
     return frame
 
 
+def prefetch_batches(
+    read_batches: Callable[[Partition], list[pa.RecordBatch]], partitions: Sequence[Partition]
+) -> Iterator[pa.RecordBatch]:
+    with futures.ThreadPoolExecutor(PREFETCHED_PARTITION_COUNT) as pool:
+        pending: collections.deque[futures.Future[list[pa.RecordBatch]]] = collections.deque()
+        for partition in partitions:
+            pending.append(pool.submit(read_batches, partition))
+            if len(pending) > PREFETCHED_PARTITION_COUNT:
+                yield from pending.popleft().result()
+        while pending:
+            yield from pending.popleft().result()
+
+
 class ScanDataset(ds.Dataset):  # type: ignore[misc]
     """A table that plans a scan for each query of an engine. A registered reader would be empty in the second."""
 
@@ -63,29 +77,26 @@ class ScanDataset(ds.Dataset):  # type: ignore[misc]
     def schema(self) -> pa.Schema:
         return self._schema
 
-    def scanner(self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: Any) -> ds.Scanner:
-        bounds = None
-        if filter is not None:
-            bounds = _pushdown.widen_time_sets(filter, _pushdown.EXTREME_OFFSETS)
-            filter = _pushdown.widen_time_sets(filter, _pushdown.ALL_OFFSETS)
-        batches = self._read_batches(self._tables.plan_partitions(self._name, bounds, self._schema))
-        return ds.Scanner.from_batches(batches, schema=self._schema, columns=columns, filter=filter)
+    def scanner(self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: Any) -> Any:
+        """Return the part of a Scanner that DuckDB uses. A real one buffers all input that its consumer lags behind."""
+        schema = self._schema if columns is None else pa.schema(map(self._schema.field, columns))
+        reader = pa.RecordBatchReader.from_batches(schema, self.to_batches(columns, filter))
+        return types.SimpleNamespace(to_reader=lambda: reader)
 
     def to_batches(
         self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: Any
     ) -> Iterator[pa.RecordBatch]:
-        for batch in self._read_batches(self._tables.plan_partitions(self._name, filter, self._schema)):
-            yield from ds.dataset(batch).to_batches(columns=columns, filter=filter)
+        bounds = None
+        if filter is not None:
+            bounds = _pushdown.widen_time_sets(filter, _pushdown.EXTREME_OFFSETS)
+            filter = _pushdown.widen_time_sets(filter, _pushdown.ALL_OFFSETS)
 
-    def _read_batches(self, partitions: Sequence[Partition]) -> Iterator[pa.RecordBatch]:
-        with futures.ThreadPoolExecutor(PREFETCHED_PARTITION_COUNT) as pool:
-            pending: collections.deque[futures.Future[pa.Table]] = collections.deque()
-            for partition in partitions:
-                pending.append(pool.submit(read_partition, self._tables.client, self._schema, partition))
-                if len(pending) > PREFETCHED_PARTITION_COUNT:
-                    yield from pending.popleft().result().to_batches()
-            while pending:
-                yield from pending.popleft().result().to_batches()
+        def read_batches(partition: Partition) -> list[pa.RecordBatch]:
+            table = read_partition(self._tables.client, self._schema, partition)
+            table = table if filter is None else table.filter(filter)
+            return cast(list[pa.RecordBatch], (table if columns is None else table.select(columns)).to_batches())
+
+        return prefetch_batches(read_batches, self._tables.plan_partitions(self._name, bounds, self._schema))
 
 
 class Tables:
