@@ -26,6 +26,7 @@ func TestManyExportsShareEntriesAndHideNoOtherActor(t *testing.T) {
 		}
 		record("token:other", 7)
 		time.Sleep(2 * maxExportDelay)
+		synctest.Wait()
 
 		countByActor := map[string]int{}
 		for _, entry := range recorder.Log.queue {
