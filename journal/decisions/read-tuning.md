@@ -26,7 +26,7 @@ The receiving node decodes in the class of long queries, which has three of 8 pr
 | Change | Effect |
 | --- | --- |
 | Python receives into one NumPy buffer, sorts the names in Arrow, and fills the frame in threads | 0.4 CPU seconds in Python. An earlier measurement of the old code, with cold memory, had 1.8 |
-| Owners send the leaves at the bounds as they are, and the receiver decodes only their needed start | **No measurable gain** on shared cores: 3.6 to 4.4 CPU seconds with it, and 3.7 to 4.3 without. The owners save the encoding, but the responses double |
+| Owners send the leaves at the bounds as they are, and the receiver decodes only their needed start | **No measurable gain** on shared cores: 3.6 to 4.4 CPU seconds with it, and 3.7 to 4.3 without, apart from one series with 7.1. The owners save the encoding, but the responses double |
 | Streams in the order of their ranges need no shared round | With 96 MiB of read-ahead, a cold event took three waves of requests, in 1.75 s. It now has one |
 | Those groups start 25 ms apart | Not measured apart. Started together, they all ended together, and the lookup of status streams waited behind them: the first byte came after 2.7 of 3.8 s |
 | Up to 128 MiB more room for garbage during a burst | No gain beyond the noise, so it was not kept |
