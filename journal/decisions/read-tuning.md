@@ -7,9 +7,23 @@
 
 "Shared cores" below are 4 cores of a host with a load average of 30 to 50. There, the same query varies by 15% and sometimes by a factor of two.
 
+## Measurements on 8 cores
+
+This is one run on 8 virtual cores of a quiet host, with S3 latency. It had the new Python client, cache and whole leaves, but **not** the larger read-ahead, the staggered groups or the turns of partitions.
+The final code has not been timed there. The requests include those of the garbage collector.
+
+| Query | Cold | Requests | Repeated |
+| --- | --- | --- | --- |
+| 10 s of 40,000 streams into Python | 2,507 ms | 5,155 | 976 to 1,572 ms |
+| The same, keyed | 1,750 ms | 2,855 | 799 to 852 ms |
+| The same, plain, into Go | 1,250 ms | 3,000 | 518 to 622 ms |
+| Sags in 8,000 voltages for 8 minutes | 679 ms | 1,023 | 185 ms |
+| The latest points, into Go | 175 ms | 176 | 58 to 94 ms |
+| Completeness of 8 minutes | 1,741 ms | 3,580 | 922 ms |
+
 ## Where an event spends its time
 
-Ten seconds of 40,000 streams, repeated, on 8 virtual cores of a quiet host, before the groups were staggered. The nodes used about 3.8 CPU seconds:
+In that run, the nodes used about 3.8 CPU seconds for a repeated event:
 
 | Work | CPU seconds |
 | --- | --- |
