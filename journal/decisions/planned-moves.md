@@ -92,4 +92,4 @@ On separate machines, we expect eight batches of about 0.3 s of handoffs, 0.4 s 
 The limit is that each handoff is a revision for which every node copies and compares the table of all ranges, and a join needs a handoff from every node. The total work is the square of the nodes times the ranges.
 Two scans that read every record were large parts of it, and are gone: one on each node for each revision, and one on the leader for each sealed journal.
 A table in shared chunks, as the client has, would remove the rest. The simulation pays that work on one core: a takeover of an eighth of the nodes and the next 3 s took 23 s with 288 nodes, and 262 s with 1,008.
-Its write stall was 22 and 13 ms, so the protocol itself has no term that grows.
+Its write stall was 22 and 13 ms, with almost no CPU time charged. The join of 112 nodes to 896 was stopped unfinished after ten minutes of real time.
