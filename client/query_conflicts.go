@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -89,7 +90,14 @@ const (
 // findConflictsOfRun returns intervals that cover the conflicts that run is part of, and the lowest run of any conflict.
 func (c *Client) findConflictsOfRun(ctx context.Context, ids []series.StreamID, interval series.Interval, run series.RunID,
 ) (intervals []series.Interval, lowest series.RunID, _ error) {
-	for part, err := range c.ScanConflicts(ctx, ids, interval) {
+	var mutex sync.Mutex
+	expiredEnd := series.MinTime
+	observed := c.WithExpiryObserver(func(_ series.StreamID, end int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		expiredEnd = max(expiredEnd, end)
+	})
+	for part, err := range observed.ScanConflicts(ctx, ids, interval) {
 		if err != nil {
 			return nil, lowest, err
 		}
@@ -102,6 +110,11 @@ func (c *Client) findConflictsOfRun(ctx context.Context, ids []series.StreamID, 
 			}
 		}
 		intervals = intervalset.MergeNearby(intervals, maxPreferenceGap)
+	}
+	// Status words outlast the points. With those of another run, the kept statistics would include flagged samples.
+	if len(intervals) > 0 && intervals[0].Start < expiredEnd {
+		return nil, lowest, series.Errorf(series.CodeInvalid, "the points of some streams have expired before %s, so start must not be earlier",
+			time.Unix(0, expiredEnd).UTC().Format(time.RFC3339Nano))
 	}
 	return intervals, lowest, nil
 }

@@ -274,7 +274,14 @@ func TestRuleAfterCorrections(t *testing.T) {
 		require.NoError(t, c.writeRun(ctx, []series.Stream{stream}, series.Points{Times: times, Values: values}))
 	}
 	write(voltage, []int64{start, start + 1, start + 2, start + 3, nextHour}, 1, 100, 100, 3, 2)
-	write(status, []int64{start}, 0)
+	statusSet, err := c.writer.NewStreamSet([]series.Stream{status})
+	require.NoError(t, err)
+	runs := []series.RunID{series.MakeRunID(1, 1), series.MakeRunID(2, 2)}
+	for index, run := range runs {
+		ack, err := statusSet.WriteRun(ctx, run, []int64{start}, []float64{float64(index)})
+		require.NoError(t, err)
+		require.NoError(t, ack.Wait(ctx))
+	}
 	c.requireOutput("", "snapshot", "create", "backfill", "--prefix", "old/") // It flushes the nodes.
 	write(voltage, []int64{start + 1}, 2)
 	c.requireOutput("", "delete", voltage.Name, "--start", fmt.Sprint(start+2), "--end", fmt.Sprint(start+3))
@@ -298,6 +305,9 @@ func TestRuleAfterCorrections(t *testing.T) {
 
 	_, warnings, _ := c.get("quality?stream=old/V")
 	require.Contains(t, warnings, "expired", "the last point has expired")
+
+	_, err = c.client.PreferRun(ctx, []series.StreamID{voltage.ID, status.ID}, series.AllTime, runs[1])
+	require.ErrorContains(t, err, "have expired", "only the status stream would change")
 
 	write(status, []int64{nextHour}, 0)
 	require.Equal(t, expected, readBodies(), "a late word that flags nothing")
