@@ -328,13 +328,6 @@ func GetPointBuffer() *series.Points {
 	return buffer
 }
 
-// ClipPoints returns the sorted points that lie in interval.
-func ClipPoints(points series.Points, interval series.Interval) series.Points {
-	end, _ := slices.BinarySearch(points.Times, interval.End)
-	start, _ := slices.BinarySearch(points.Times[:end], interval.Start)
-	return points.Slice(start, end)
-}
-
 func AppendPoints(buffer *series.Points, points series.Points) {
 	buffer.Times, buffer.Values = append(buffer.Times, points.Times...), append(buffer.Values, points.Values...)
 }
