@@ -32,9 +32,12 @@ class ScriptedHandler(http.server.BaseHTTPRequestHandler):
     server: ScriptedServer
 
     def do_POST(self) -> None:
-        self.server.request_bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.request_bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         self.server.attempts.append(dict(urllib.parse.parse_qsl(self.headers.get("Phasordb-Attempt", ""))))
         self.wfile.write(self.server.replies.pop(0).encode())
+
+    def do_DELETE(self) -> None:
+        self.do_POST()
 
 
 @pytest.fixture
@@ -163,6 +166,16 @@ def test_silent_node_leaves_retry_seconds_for_the_next_one(server: ScriptedServe
         assert phasordb.Client(urls, timeout_seconds=10, retry_seconds=5).write_table(TABLE) == 1
 
 
+def test_partitions_avoid_a_silent_owner(server: ScriptedServer) -> None:
+    server.replies = [format_reply(200, "{}")]
+    with socket.create_server(("127.0.0.1", 0)) as silent_socket:
+        owner = f"127.0.0.1:{silent_socket.getsockname()[1]}"
+        transport = Transport([f"http://{owner}", server.url], None, None, 1, 30)
+        transport.prefer_node(owner).send_request("POST", "/", b"")
+        for address in (owner, None):
+            assert transport.prefer_node(address).run_with_retries(lambda url: url) == server.url
+
+
 def test_timeouts_end_after_retry_seconds() -> None:
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
         url = f"http://127.0.0.1:{silent_listener.getsockname()[1]}"
@@ -187,7 +200,7 @@ def test_write_waits_for_a_busy_node(server: ScriptedServer, monkeypatch: pytest
             self.wfile.write(format_reply(200, "ok").encode())
 
         def do_POST(self) -> None:
-            self.rfile.read(int(self.headers["Content-Length"]))
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
             assert all(probes.acquire(timeout=10) for _ in range(3))
             self.wfile.write(format_reply(200, '{"point_count": 1}').encode())
 
@@ -202,6 +215,12 @@ def test_snapshot_creation_is_not_repeated(server: ScriptedServer) -> None:
     server.replies = ["", format_reply(409, format_error("exists", retryable=False))]
     with pytest.raises(phasordb.PhasorDBError, match="unavailable"):
         phasordb.Client(server.url).create_snapshot("a")
+
+
+def test_scan_deletion_is_repeated(server: ScriptedServer) -> None:
+    server.replies = ["", format_reply(404, format_error("not_found", retryable=False))]
+    phasordb.Client(server.url).delete_scan({"snapshot": "scan", "expires": 1, "stream_count": 0, "partitions": []})
+    assert len(server.request_bodies) == 2
 
 
 def test_aborted_query_raises_the_error_of_the_server(server: ScriptedServer) -> None:

@@ -249,9 +249,13 @@ class Client:
         return self._transport.prefer_node(partition.get("owner")).fetch_table(path, form.encode())
 
     def delete_scan(self, scan: Scan) -> None:
-        """Release the snapshot that `scan` has created, before it expires."""
-        if "expires" in scan:
-            self._transport.send_request("DELETE", f"/v1/scans/{scan['snapshot']}", is_idempotent=False)
+        """Release the snapshot that `scan` has created, unless that is already deleted or expired."""
+        try:
+            if "expires" in scan:  # Its name is never reused, so a repetition deletes nothing else.
+                self._transport.send_request("DELETE", f"/v1/scans/{scan['snapshot']}")
+        except PhasorDBError as error:
+            if error.code != "not_found":
+                raise
 
     def open_tables(self, *, width: Duration | None = None, **parameters: Unpack[TableQuery]) -> Tables:
         """Return the selection as tables for DuckDB, Polars and Dask. They omit flagged samples."""

@@ -48,6 +48,10 @@ RETRYABLE_STATUSES = {
 
 Result = TypeVar("Result")
 
+# Partitions avoid a URL for SILENCE_SECONDS after a timeout. This is global, because each Dask task has its own client.
+SILENCE_SECONDS = 60.0
+silence_deadlines: dict[str, float] = {}
+
 
 class BodyBuffer:
     """The bytes of a reply. A large one is received into huge pages, which NumPy requests, and is rarely copied."""
@@ -201,6 +205,8 @@ class Transport:
                 if not error.retryable:
                     raise
                 self._url_index = (url_index + 1) % len(self._urls)
+                if is_timeout(error):
+                    silence_deadlines[self._urls[url_index]] = time.monotonic() + SILENCE_SECONDS
                 # One silent node must not use up the time for the others.
                 if is_timeout(error) and not has_timed_out:
                     deadline, has_timed_out = None, True
@@ -308,12 +314,13 @@ class Transport:
         return pa.ipc.open_stream(pa.py_buffer(self._fetch_body("POST", path, form, FORM_TYPE, True))).read_all()
 
     def prefer_node(self, address: str | None) -> "Transport":
-        """Return a transport that tries the node at `address` first, if that is one of the URLs."""
-        preferred = object.__new__(Transport)
-        vars(preferred).update(vars(self))
-        for index, url in enumerate(self._urls):
-            if url.partition("://")[2] == address:
-                preferred._url_index = index
+        """Return a transport that tries the node at `address` first, if that is one of the URLs and is not silent."""
+        now = time.monotonic()
+        indexes = [index for index, url in enumerate(self._urls) if url.partition("://")[2] == address]
+        for index in [*indexes, self._url_index, *range(len(self._urls))]:
+            if now >= silence_deadlines.get(self._urls[index], now):
+                preferred = object.__new__(Transport)
+                vars(preferred).update(vars(self), _url_index=index)
                 return preferred
         return self
 
