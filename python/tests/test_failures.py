@@ -170,7 +170,7 @@ def test_partitions_avoid_a_silent_owner(server: ScriptedServer) -> None:
     server.replies = [format_reply(200, "{}")]
     with socket.create_server(("127.0.0.1", 0)) as silent_socket:
         owner = f"127.0.0.1:{silent_socket.getsockname()[1]}"
-        transport = Transport([f"http://{owner}", server.url], None, None, 1, 30)
+        transport = Transport([f"http://{owner}", server.url], None, None, 3, 30)
         transport.prefer_node(owner).send_request("POST", "/", b"")
         for address in (owner, None):
             assert transport.prefer_node(address).run_with_retries(lambda url: url) == server.url
