@@ -30,6 +30,7 @@ Both sites thus measure the same clients, and the coordinators use the result on
 The first version made a site the standby whenever a third, farther one was lost, and moved all of its ranges twice. `TestScenarioUnstableStandbySiteGetsNoRanges` found that.
 
 The cost is one migration of half of the ranges, about a second after the first write. The loss of the preferred site then moves all ranges, and that of the other site none.
+At first every report counted at once. A fast import of two seconds then changed the standby for the 75 s of its report, and moved the ranges twice. A later change must now last for 3 minutes, which also bounds the moves that a wrong report can cause.
 Ranges do not follow single collectors. With half of them in each site, neither is the standby.
 
 ## On real processes

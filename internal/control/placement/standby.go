@@ -17,6 +17,10 @@ const (
 	producerEntryDelay = 4 * time.Millisecond
 	// The sites must have received the same reports of producers, whose total rates then agree to within maxRateMismatch.
 	maxRateMismatch = 0.02
+	// A change of their round trips by minProducerChange counts once it has lasted for producerChangeTime, so that a short
+	// import moves no ranges. That delay does not apply in the first producerChangeTime, while the producers are starting.
+	minProducerChange  = time.Millisecond
+	producerChangeTime = 3 * time.Minute
 	// A site without nodes counts as lost for removedSiteTime, and then as removed.
 	removedSiteTime = 10 * time.Minute
 	// The limits of entry and exit for the mean rate of the preferred nodes, in points a second.
@@ -36,6 +40,10 @@ type StandbySelector struct {
 	producerRoundTrips map[cluster.Location]time.Duration
 	// completeAt is the last observation in which all of those sites responded.
 	completeAt time.Time
+	// The measurements of those sites have had no long gap from knownSince to measuredAt.
+	knownSince, measuredAt time.Time
+	// differentSince is zero while they agree with producerRoundTrips.
+	differentSince time.Time
 }
 
 // ObserveProducers updates the round trips of the producers, if all sites that respond have measured the same ones.
@@ -56,9 +64,21 @@ func (s *StandbySelector) ObserveProducers(now time.Time, state *cluster.State, 
 	if len(sorted) < 2 || sorted[0] <= (1-maxRateMismatch)*sorted[len(sorted)-1] {
 		return
 	}
-	s.producerRoundTrips = map[cluster.Location]time.Duration{}
+	measured := map[cluster.Location]time.Duration{}
 	for site, rate := range rates {
-		s.producerRoundTrips[site] = time.Duration(weighted[site] / rate)
+		measured[site] = time.Duration(weighted[site] / rate)
+	}
+	s.updateRoundTrips(now, measured)
+}
+
+func (s *StandbySelector) updateRoundTrips(now time.Time, measured map[cluster.Location]time.Duration) {
+	if len(measured) != len(s.producerRoundTrips) || now.Sub(s.measuredAt).Abs() > producerChangeTime {
+		s.knownSince = now
+	}
+	s.measuredAt = now
+	isSimilar := maps.EqualFunc(measured, s.producerRoundTrips, func(a, b time.Duration) bool { return (a - b).Abs() < minProducerChange })
+	if updateSince(&s.differentSince, !isSimilar, now) >= producerChangeTime || now.Sub(s.knownSince).Abs() < producerChangeTime {
+		s.producerRoundTrips, s.differentSince = measured, time.Time{}
 	}
 }
 

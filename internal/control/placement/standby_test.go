@@ -69,18 +69,22 @@ func TestStandbys(t *testing.T) {
 	})
 }
 
+// observeProducers gives the first node of each site a report, and returns the standbys.
+func (f *standbyFixture) observeProducers(now time.Time, rates, roundTripsMs [3]float64) []cluster.JournalID {
+	statuses := map[cluster.JournalID]*pb.NodeStatus{}
+	for site, rate := range rates {
+		distance := &pb.ProducerDistance{BytesPerSecond: rate, WeightedRoundTrip: rate * roundTripsMs[site] * 1e6}
+		statuses[cluster.JournalID(2*site+1)] = &pb.NodeStatus{ProducerDistance: distance}
+	}
+	f.selector.ObserveProducers(now, f.state, statuses)
+	return f.listStandbys()
+}
+
 func TestStandbyFollowsTheProducers(t *testing.T) {
 	f := newStandbyFixture()
 	f.roundTrips["c"] = 6 * time.Millisecond
-	// The first node of each site has a report.
 	observe := func(rates, roundTripsMs [3]float64) []cluster.JournalID {
-		statuses := map[cluster.JournalID]*pb.NodeStatus{}
-		for site, rate := range rates {
-			distance := &pb.ProducerDistance{BytesPerSecond: rate, WeightedRoundTrip: rate * roundTripsMs[site] * 1e6}
-			statuses[cluster.JournalID(2*site+1)] = &pb.NodeStatus{ProducerDistance: distance}
-		}
-		f.selector.ObserveProducers(time.Unix(1000, 0), f.state, statuses)
-		return f.listStandbys()
+		return f.observeProducers(time.Unix(1000, 0), rates, roundTripsMs)
 	}
 	equalRates, siteB := [3]float64{100, 100, 100}, []cluster.JournalID{3, 4}
 	require.Empty(t, observe([3]float64{100, 10, 100}, [3]float64{4, 90, 4}), "the sites have measured different producers")
@@ -89,4 +93,28 @@ func TestStandbyFollowsTheProducers(t *testing.T) {
 	require.Equal(t, siteB, observe(equalRates, [3]float64{4, 7, 4}), "jitter")
 	require.Equal(t, siteB, observe([3]float64{}, [3]float64{}), "the producers stop")
 	require.Empty(t, observe(equalRates, [3]float64{10, 4, 10}), "the producers move")
+}
+
+func TestShortImportDoesNotChangeTheStandby(t *testing.T) {
+	f, now := newStandbyFixture(), time.Unix(1000, 0)
+	f.roundTrips["c"] = 6 * time.Millisecond
+	// observe returns the number of changes of the standbys.
+	observe := func(duration time.Duration, roundTripsMs [3]float64) (changeCount int) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(time.Second) {
+			previous := f.listStandbys()
+			if !slices.Equal(previous, f.observeProducers(now, [3]float64{1, 1, 1}, roundTripsMs)) {
+				changeCount++
+			}
+		}
+		return changeCount
+	}
+	collectors, importer := [3]float64{4, 10, 4}, [3]float64{10, 1, 1}
+	require.Equal(t, 1, observe(time.Hour, collectors))
+	for range 5 {
+		require.Zero(t, observe(75*time.Second, importer), "a node keeps a report for that long")
+		require.Zero(t, observe(time.Minute, collectors))
+	}
+	require.Equal(t, 1, observe(time.Hour, importer), "a lasting change")
+	now = now.Add(time.Hour)
+	require.Equal(t, 1, observe(time.Second, collectors), "the measurements of a former leader are outdated")
 }
