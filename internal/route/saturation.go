@@ -17,6 +17,8 @@ type trial struct {
 	baselineBytesPerSecond float64
 	interval               time.Duration
 	endsAt                 time.Time
+	// previousForwarder is that of the previous path, unless that was the default one.
+	previousForwarder *string
 }
 
 func (t *trial) isRunning(now time.Time) bool {
@@ -34,7 +36,7 @@ func (s *Selector) ReportSaturated(now time.Time, owner string, bytesPerSecond f
 	case t.isRunning(now):
 		if p.isRerouted && bytesPerSecond < minTrialGain*t.baselineBytesPerSecond {
 			t.baselineBytesPerSecond = 0
-			s.changePath(now, p, &Probe{Owner: owner, Forwarder: s.getDefaultForwarder(p), startedAt: now})
+			s.revertTrial(now, p)
 		}
 	case !now.Before(t.endsAt):
 		if now.Sub(t.endsAt) > maxTrialInterval {
@@ -42,6 +44,20 @@ func (s *Selector) ReportSaturated(now time.Time, owner string, bytesPerSecond f
 		}
 		t.interval = min(max(2*t.interval, minTrialInterval), maxTrialInterval)
 		t.baselineBytesPerSecond, t.endsAt = bytesPerSecond, now.Add(t.interval)
+		if t.previousForwarder = nil; p.isRerouted {
+			t.previousForwarder = new(p.forwarder)
+		}
 		p.startRace(now, nil)
+	}
+}
+
+// revertTrial returns to the previous path, which may have replaced a broken default one.
+func (s *Selector) revertTrial(now time.Time, p *path) {
+	forwarder := s.getDefaultForwarder(p)
+	if previous := p.trial.previousForwarder; previous != nil && (*previous == Direct || s.findNode(*previous) >= 0) {
+		forwarder = *previous
+	}
+	if forwarder != p.forwarder {
+		s.changePath(now, p, &Probe{Owner: p.owner.Address, Forwarder: forwarder, startedAt: now})
 	}
 }

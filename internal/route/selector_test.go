@@ -252,3 +252,16 @@ func TestSaturatedPath(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedTrialDoesNotReturnToABrokenPath(t *testing.T) {
+	f := newFixture(0, silent, fast)
+	f.advanceClock(200*time.Millisecond, true)
+	f.advanceClock(time.Second, false)
+	forwarder := f.GetForwarder(owner)
+	require.NotEqual(t, Direct, forwarder)
+	f.ReportSaturated(f.now, owner, 1000)
+	f.advanceClock(time.Second, false)
+	require.NotEqual(t, forwarder, f.GetForwarder(owner))
+	f.ReportSaturated(f.now, owner, 1000)
+	require.Equal(t, forwarder, f.GetForwarder(owner))
+}
