@@ -39,11 +39,13 @@ const (
 	Parse
 	// BulkParse is the rest of those steps.
 	BulkParse
+	// Backfill is the turn of a write while work is shed. It waits only briefly, so it would never reach the front of a shared queue.
+	Backfill
 	classCount
 )
 
 // costFactors are the inverse weights of the classes.
-var costFactors = [classCount]time.Duration{Write: 1, Flush: 2, Maintenance: 4, Query: 8, Bulk: 16, Parse: 4, BulkParse: 8}
+var costFactors = [classCount]time.Duration{Write: 1, Flush: 2, Maintenance: 4, Query: 8, Bulk: 16, Parse: 4, BulkParse: 8, Backfill: 8}
 
 // getDemotedClass returns the class in which a task of c continues after its first quantum.
 func (c Class) getDemotedClass() Class {
@@ -113,6 +115,7 @@ func NewController(scheduler task.Scheduler, processorCount int) *Controller {
 	c.classes[Bulk].freeSlotCount = max(slotCount*3/4, 1) // A short query then finds a free slot beside any scans.
 	c.classes[Parse].freeSlotCount = c.classes[Query].freeSlotCount
 	c.classes[BulkParse].freeSlotCount = c.classes[Bulk].freeSlotCount
+	c.classes[Backfill].freeSlotCount = 1
 	return c
 }
 

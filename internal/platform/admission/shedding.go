@@ -34,7 +34,7 @@ type shedding struct {
 	isBlocked bool
 }
 
-func (c Class) isShed() bool { return c == Bulk || c == BulkParse }
+func (c Class) isShed() bool { return c == Bulk || c == BulkParse || c == Backfill }
 
 // getProcessors returns zero while nothing is shed.
 func (s *shedding) getProcessors(now time.Time) float64 {
@@ -96,6 +96,6 @@ func (c *Controller) IsShedding() bool {
 
 // ChargeBackfill waits for the turn of a write of pointCount points that are not live, and reports whether that precedes the end of ctx.
 func (c *Controller) ChargeBackfill(ctx context.Context, pointCount int) (isAdmitted bool) {
-	held := c.acquireSlot(ctx, Bulk, new(jobRounds))
+	held := c.acquireSlot(ctx, Backfill, new(jobRounds))
 	return held != nil && c.releaseSlot(held, min(time.Duration(pointCount)*backfillPointCost, maxBackfillCost))
 }

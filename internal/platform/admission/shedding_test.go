@@ -62,3 +62,45 @@ func TestShedding(t *testing.T) {
 		})
 	}
 }
+
+func TestBackfillGetsTurnsBesideExports(t *testing.T) {
+	const duration = time.Minute
+	for _, class := range []Class{Bulk, BulkParse} {
+		loop := virtual.NewLoop(1)
+		scheduler := loop.NewProcess("node").GetScheduler()
+		controller := NewController(scheduler, 8)
+		ctx := WithController(context.Background(), controller)
+		var stepCount, backfillCount int
+		for range 8 {
+			scheduler.Go(func() {
+				for {
+					require.NoError(t, RunInClass(ctx, class, func(ctx context.Context) error {
+						scheduler.Sleep(ctx, quantum-time.Millisecond)
+						stepCount++
+						return nil
+					}))
+				}
+			})
+		}
+		scheduler.Go(func() {
+			scheduler.Repeat(ctx, quantum, func() {
+				controller.recordWakeUpDelay(quantum)
+				controller.RecordLiveWrite(true)
+			})
+		})
+		scheduler.Go(func() {
+			scheduler.Sleep(ctx, 5*time.Second)
+			for stepCount = 0; ; {
+				timeoutContext, cancel := scheduler.WithTimeout(ctx, time.Second) // A session waits that long.
+				if controller.ChargeBackfill(timeoutContext, 100_000) {
+					backfillCount++
+				}
+				cancel()
+			}
+		})
+		loop.Schedule(duration, loop.Stop)
+		require.NoError(t, loop.Run())
+		require.Greater(t, backfillCount, 10)
+		require.Greater(t, stepCount, 10)
+	}
+}
