@@ -23,7 +23,8 @@ type siteNodeSelector struct {
 	selected []*pb.OwnerRoutes
 }
 
-// selectChanged returns nil unless the nodes of state are in several sites, and the selection differs from the last one.
+// selectChanged returns nil unless the nodes are or were in several sites, and the selection differs from the last one.
+// A client that kept the nodes of a lost site would watch those, and only one node that runs.
 func (s *siteNodeSelector) selectChanged(state *cluster.State) (selected []*pb.OwnerRoutes) {
 	if state == s.state {
 		return nil
@@ -37,7 +38,7 @@ func (s *siteNodeSelector) selectChanged(state *cluster.State) (selected []*pb.O
 			selected = append(selected, &pb.OwnerRoutes{Address: journal.Address, Node: journal.Node, Location: string(journal.Location)})
 		}
 	}
-	if len(counts) < 2 || slices.EqualFunc(selected, s.selected, func(a, b *pb.OwnerRoutes) bool { return a.Address == b.Address }) {
+	if (len(counts) < 2 && s.selected == nil) || slices.EqualFunc(selected, s.selected, func(a, b *pb.OwnerRoutes) bool { return a.Address == b.Address }) {
 		return nil
 	}
 	s.selected = selected
