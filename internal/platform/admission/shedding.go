@@ -13,7 +13,7 @@ const (
 	minShedProcessors = 1.0 / 32
 	// That number halves after each sheddingStepInterval in which 1/lateWriteDivisor of the live writes were late.
 	// It doubles after each sheddingRecoveryTime without such an interval.
-	lateWriteDivisor     = 4
+	lateWriteDivisor     = 16
 	sheddingStepInterval = 100 * time.Millisecond
 	sheddingRecoveryTime = 500 * time.Millisecond
 	// backfillPointCost is the processor time of a point out of order, from its producer to its flush.

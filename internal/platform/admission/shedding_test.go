@@ -20,7 +20,7 @@ func TestShedding(t *testing.T) {
 		isShedExpected bool
 	}{
 		"most writes are late":  {1, duration, true, true},
-		"few writes are late":   {10, duration, true, false},
+		"few writes are late":   {50, duration, true, false},
 		"the timers are prompt": {1, duration, false, false},
 		"after the overload":    {1, time.Second, true, false},
 	} {

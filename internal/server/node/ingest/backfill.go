@@ -18,7 +18,7 @@ const (
 
 // Frames are late if their age exceeds the normal one of their session by maxExcessFrameAge. That
 // includes their wait in the producer and in an aggregator, and depends on no agreement of clocks.
-const maxExcessFrameAge = 300 * time.Millisecond
+const maxExcessFrameAge = 100 * time.Millisecond
 
 func isLiveTime(now time.Time, timestamp int64) bool {
 	return now.Add(-maxLiveOffset).UnixNano() <= timestamp && timestamp <= now.Add(maxLiveOffset).UnixNano()
