@@ -18,6 +18,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Losing a third of the nodes, and getting them back](decisions/large-takeovers.md)
 - [Queries read pending slices, and the replay is paced](decisions/reads-during-replay.md)
 - [A slow replica, a slow etcd leader, and the layout](decisions/slow-minorities.md)
+- [The timeline of a lost site](decisions/site-loss-timeline.md)
 - [Drain and shutdown](decisions/drain-and-shutdown.md)
 - [The client's write queue is a state machine](decisions/write-queue.md)
 - [Write connections outlive route changes](decisions/write-sessions.md)
@@ -41,6 +42,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 ### Load and memory
 
 - [One admission controller, and one space signal](decisions/admission.md)
+- [Backfills and exports yield to live frames](decisions/shedding.md)
 - [Flow control follows delay](decisions/flow-control.md)
 - [Overload slows writers, and does not multiply their load](decisions/overload.md)
 - [Why goodput collapsed under overload](decisions/overload-collapse.md)
