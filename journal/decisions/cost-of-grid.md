@@ -51,6 +51,21 @@ In one run each on 32 cores, the first two rules took the nodes from 13.3 to 8.4
 What remains is the price of messages: 62,000 requests a second at about 50 µs, and 8,000 records. A request interval of 45 instead of 16 ms would remove two thirds of the requests.
 It was not chosen, because it would add 15 ms to the median of every collector, and would still miss 4 cores: the replicas and the coordinators use 3.9.
 
+## Results
+
+These are single runs on 32 cores, on the disk and read back. The earlier figures are from another machine of that size.
+
+| Workload | Earlier | Now |
+| --- | --- | --- |
+| `grid --secure --scale 0.5 --duration 25s` | Not run | 48 M points/s on 16.4 cores, with a p99 of 40 ms |
+| `substations-1000-keys-host --secure --duration 40s`: cores; write stall in ms | 19; 1,854 | About 18, and 13.7 before the kill; 917 |
+| `fleet-keys --duration 25s`: M points for each CPU second | 0.81 | 0.81 |
+| `fleet --duration 25s`: the same; write p99 in ms | 0.46; 42 | 0.50; 19 |
+
+The nodes of `substations-1000-keys-host` use much more CPU time from the kill on, which was not profiled.
+
+In three alternating runs of 7 s, `peer` stored 10.0, 11.3 and 11.6 M points for each CPU second, against 9.2, 9.6 and 10.5 in release 0.4.0. A point took 1.83 to 1.85 bytes, against 1.79 to 1.80.
+
 ## Tried without a gain
 
 | Attempt | Result |

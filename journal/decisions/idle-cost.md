@@ -29,6 +29,10 @@ The runs alternated on 5 CPUs of a busy host. Each cell has the cores, and the t
 | Before | 0.91, 46; 0.92, 46 | 0.35, 11; 0.37, 11 | 0.42, 17; 0.43, 16 | 1.68; 1.72 |
 | After | 0.82, 36; 0.75, 36 | 0.24, 4; 0.22, 4 | 0.37, 10; 0.32, 10 | 1.43; 1.29 |
 
+On an otherwise idle AMD EPYC with 32 virtual cores, one run with the change used 3.0 cores: 1.9 in the nodes, 0.4 in the replicas and 0.7 in the coordinators, with 47,000 switches a second.
+That host was not measured without the change, and `fleet-keys` gained nothing on it. A switch costs about 60 µs there, three times as much as on the busy host, probably because it wakes a halted processor.
+**The gain is therefore shown only for a busy host.**
+
 The alignment is limited to 50 ms, so that the polls of a thousand nodes do not reach etcd in the same millisecond.
 
 ## What remains
