@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
@@ -62,6 +64,11 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 
 	c.storeLongQuarantine("a", "b", time.Now().Add(5*time.Minute))
 	c.waitForMetric(coordinators[0], `phasordb_quarantine_level{cause="slow",host="b",node="a",state="excluded"}`, isPositive)
+	collector, err := client.Connect(t.Context(), c.URL(), client.Options{})
+	require.NoError(t, err)
+	defer collector.Close()
+	require.NoError(t, collector.ReportDevices(t.Context(), series.CollectorReport{Name: "a", Devices: []series.DeviceHealth{{Name: "pmu", State: series.DeviceSilent}}}))
+	c.waitForMetric(coordinators[0], `phasordb_devices{state="silent"}`, isPositive)
 	var exported strings.Builder
 	for _, process := range c.Processes() {
 		exported.WriteString(clustertest.GetPage(process.HTTPURL + "/metrics"))

@@ -2,8 +2,10 @@ package treewalk
 
 import (
 	"context"
+	"slices"
 	"sync"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/series"
@@ -16,39 +18,51 @@ const maxCheckedRanges = 8
 type transferCheck struct {
 	walk *differenceWalk
 
-	mutex   sync.Mutex
+	mutex   *sync.Mutex
 	damages map[string]error
 }
 
 // FindDamagedObjects reads each blob that the trees of roots[i] reach and those of bases[i] do not. It returns
 // an error with series.CodeDataLoss for each object in which one is missing or corrupt, and omits what that hides.
 func (s *Walker) FindDamagedObjects(ctx context.Context, roots, bases [][]byte) (map[string]error, error) {
-	check := &transferCheck{walk: NewDifferenceWalk(ctx, s, s, nil), damages: map[string]error{}}
-	err := s.Executor.ForEach(len(roots), maxCheckedRanges, func(index int) error { return check.checkRoot(roots[index], bases[index]) })
-	return check.damages, err
+	mutex, damages := new(sync.Mutex), map[string]error{}
+	// Without admission, the check of many small streams occupies every processor, and the node is sealed as silent.
+	createCheck := func(taskContext context.Context) *transferCheck {
+		return &transferCheck{NewDifferenceWalk(taskContext, s, s, nil), mutex, damages}
+	}
+	err := s.Executor.ForEach(len(roots), maxCheckedRanges, func(index int) error {
+		return admission.RunInClass(ctx, admission.Maintenance, func(ctx context.Context) error {
+			streams, baseStreams, err := createCheck(ctx).checkRoot(roots[index], bases[index])
+			for batch := range slices.Chunk(streams, maxWalkedStreams) {
+				if err != nil {
+					break
+				}
+				err = s.Executor.RunShortTasks(ctx, len(batch), func(ctx context.Context, index int) error {
+					return batch[index].GetTrees().Visit(baseStreams.GetTrees(batch[index].ID), createCheck(ctx).checkTops)
+				})
+			}
+			return err
+		})
+	})
+	return damages, err
 }
 
-func (c *transferCheck) checkRoot(encodedRoot, encodedBase []byte) error {
+// checkRoot returns the catalogs of both roots, which are empty if they are damaged.
+func (c *transferCheck) checkRoot(encodedRoot, encodedBase []byte) (streams, baseStreams treeformat.Catalog, _ error) {
 	root, err := treeformat.ParseRoot(encodedRoot)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	_, _, err = treeload.ReadParsed(c.walk.loader, &root.Metadata, treeformat.ParseMetadata)
 	if err := c.recordDamage(&root.Metadata, err); err != nil {
-		return err
+		return nil, nil, err
 	}
-	streams, err := c.walk.loader.ReadCatalog(&root)
-	if err != nil {
-		return c.recordDamage(&root.Catalog, err)
+	if streams, err = c.walk.loader.ReadCatalog(&root); err != nil {
+		return nil, nil, c.recordDamage(&root.Catalog, err)
 	}
 	base, _ := treeformat.ParseRoot(encodedBase) // A damaged base is empty.
-	baseStreams, err := c.walk.loadBaseCatalog(&base)
-	if err != nil {
-		return err
-	}
-	return c.walk.loader.Store.Executor.ForEach(len(streams), maxWalkedStreams, func(index int) error {
-		return streams[index].GetTrees().Visit(baseStreams.GetTrees(streams[index].ID), c.checkTops)
-	})
+	baseStreams, err = c.walk.loadBaseCatalog(&base)
+	return streams, baseStreams, err
 }
 
 func (c *transferCheck) checkTops(tops, baseTops []treeformat.Entry) (err error) {
@@ -62,6 +76,9 @@ func (c *transferCheck) checkTops(tops, baseTops []treeformat.Entry) (err error)
 func (c *transferCheck) checkSiblings(siblings, base []treeformat.Entry) error {
 	if len(siblings) == 0 {
 		return nil
+	}
+	if err := admission.Yield(c.walk.loader.Ctx); err != nil {
+		return err
 	}
 	base, err := c.walk.expandBase(siblings, base)
 	if err != nil {
