@@ -23,16 +23,16 @@ The size of a mutation cannot identify a backfill. A live producer that is behin
 
 ## Results
 
-`saturation` was shortened to 30 s, with the background from 6 s and a host killed at 20 s. Each row is one run on a quiet 32-core host, which was stopped before its read-back.
+`saturation` was shortened to 30 s, with the background from 6 s and a host killed at 20 s. The runs were on a quiet 32-core host, one for each row unless it says otherwise, and were stopped before their read-back.
 
 | Signal | Worst live write, s | Median live write in each 4 s, ms | Goodput under the background, M points/s |
 | --- | --- | --- | --- |
 | None | 28, rising | 500 to 7,200 | 11 to 37 |
 | Late timers alone, because every frame looked late (see below) | 5.8 at the onset, 4.5 at the kill, then 1.5 | 200 to 530 | 10 to 12 |
 | A quarter of the requests are 300 ms late | 32, rising | 300 to 3,500 | 12 to 28 |
+| A sixteenth are 100 ms late (chosen), two runs | 11.7 and 7.0 at the onset, then 5.8 and 3.9 | 250 to 690 | 8 to 14 |
 
-The live load is 7.4 M points/s. The third row failed because only a few large collectors fall behind, and each of their requests counts once. The thresholds were then lowered.
-They are now 100 ms and a sixteenth, which should behave like the second row under that load. That was not measured.
+The live load is 7.4 M points/s. The third row failed because only a few large collectors fall behind, and each of their requests counts once.
 
 Shedding protects the live frames at the cost of goodput, so it misses the goal of 90% of the peak.
 
