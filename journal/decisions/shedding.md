@@ -18,6 +18,7 @@ A backfill through the Go client was not charged at all before its points were i
 
 While live requests are late and the process's timers are late too, the bulk classes share an absolute number of processors, from a half down to 1/32.
 A backfill is recognized by its timestamps, and charged 1 µs for each point. One that gets no turn within a second is refused as `overloaded`, which keeps its producer from probing other paths.
+Backfills first shared the queue of the exports. Beside eight of those, none ever reached its front within that second, so they now have a class of their own.
 
 The size of a mutation cannot identify a backfill. A live producer that is behind joins its frames into large mutations, and would be slowed further. For the same reason, a session that also carries live frames is exempt.
 
