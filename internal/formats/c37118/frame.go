@@ -57,11 +57,14 @@ type Frame struct {
 	Body        []byte
 }
 
+// GetSize returns FRAMESIZE.
+func (f Frame) GetSize() int { return headerBytes + len(f.Body) + checksumBytes }
+
 // AppendTo appends the frame, whose size must not exceed MaxFrameBytes.
 func (f Frame) AppendTo(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, syncByte, byte(f.Type)<<4|f.Version)
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(headerBytes+len(f.Body)+checksumBytes))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(f.GetSize()))
 	buffer = binary.BigEndian.AppendUint16(buffer, f.IDCode)
 	buffer = binary.BigEndian.AppendUint32(buffer, f.Seconds)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.TimeQuality)<<24|f.Fraction)

@@ -33,7 +33,7 @@ type healthState struct {
 }
 
 type healthSample struct {
-	receivedCount, missingCount, statusCount, flaggedCount, corruptBytes, foreignCount int64
+	receivedCount, missingCount, statusCount, flaggedCount, unframedBytes, foreignCount int64
 }
 
 func (h *healthState) addDecodedFrame(frame *dataFrame, frameTime int64, config *configuration) {
@@ -66,7 +66,7 @@ func (r *Receiver) SampleHealth(now time.Time) series.DeviceHealth {
 	h, counters := &r.health, r.counters
 	newest, oldest := healthSample{
 		receivedCount: counters.Get(source.ReceivedFrames), missingCount: counters.Get(source.MissingFrames), statusCount: h.statusCount,
-		flaggedCount: h.flaggedCount, corruptBytes: counters.Get(source.CorruptBytes), foreignCount: counters.Get(source.ForeignFrames),
+		flaggedCount: h.flaggedCount, unframedBytes: r.unframedBytes.Load(), foreignCount: counters.Get(source.ForeignFrames),
 	}, h.samples[healthSampleCount-1]
 	copy(h.samples[1:], h.samples[:])
 	h.samples[0] = newest
@@ -101,9 +101,9 @@ func (r *Receiver) classifyHealth(now time.Time) (_ series.DeviceState, detail s
 		return series.DeviceOK, "" // The first frames of a connection wait for the confirmation of their configuration.
 	case isRecent(h.lastFrameAt):
 		return series.DeviceInvalid, "no configuration frame describes the data frames yet"
-	case newest.corruptBytes > previous.corruptBytes && previous.corruptBytes > earlier.corruptBytes: // A disconnection cuts only one frame.
+	case newest.unframedBytes > previous.unframedBytes && previous.unframedBytes > earlier.unframedBytes: // A disconnection cuts only one frame.
 		return series.DeviceInvalid, "bytes arrive, but no frame with a correct CRC"
-	case h.lastFrameAt.IsZero() && newest.foreignCount > earlier.foreignCount:
+	case newest.foreignCount > earlier.foreignCount && (h.lastFrameAt.IsZero() || r.device.Listen == ""): // Other devices can share a port.
 		return series.DeviceInvalid, fmt.Sprintf("frames arrive, but none with id_code=%d", r.device.IDCode)
 	case h.lastFrameAt.IsZero():
 		return series.DeviceNeverConnected, cmp.Or(h.lastFailure, "no data frame has arrived")

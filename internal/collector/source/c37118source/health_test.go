@@ -32,12 +32,16 @@ func TestHealth(t *testing.T) {
 		"gaps": {isConfigured: true, state: series.DeviceOK, missing: 0.25, encode: func(index int) []byte {
 			return bytes.Repeat(good(index), index%2)
 		}},
-		"stopped":      {isConfigured: true, encode: nothing, state: series.DeviceSilent, detail: "stopped"},
-		"flagged":      {isConfigured: true, encode: encodeFrame(testframes.IDCode, 0x8000), state: series.DeviceInvalid, detail: "0x8000", flagged: 0.6},
-		"corrupt":      {isConfigured: true, encode: func(int) []byte { return make([]byte, 30) }, state: series.DeviceInvalid, detail: "CRC"},
-		"unconfigured": {encode: good, state: series.DeviceInvalid, detail: "configuration"},
-		"other IDCODE": {encode: encodeFrame(99, 0), state: series.DeviceInvalid, detail: "id_code=7"},
-		"unreachable":  {encode: nothing, state: series.DeviceNeverConnected, detail: "connection refused"},
+		"stopped": {isConfigured: true, encode: nothing, state: series.DeviceSilent, detail: "stopped"},
+		"flagged": {isConfigured: true, encode: encodeFrame(testframes.IDCode, 0x8000), state: series.DeviceInvalid, detail: "0x8000", flagged: 0.6},
+		"corrupt": {isConfigured: true, encode: func(int) []byte { return make([]byte, 30) }, state: series.DeviceInvalid, detail: "CRC"},
+		"false SYNC": {isConfigured: true, state: series.DeviceInvalid, detail: "CRC", encode: func(int) []byte {
+			return append([]byte{0xAA, 0x01, 0xFF, 0xFF}, make([]byte, 26)...)
+		}},
+		"changed IDCODE": {isConfigured: true, encode: encodeFrame(99, 0), state: series.DeviceInvalid, detail: "id_code=7"},
+		"unconfigured":   {encode: good, state: series.DeviceInvalid, detail: "configuration"},
+		"other IDCODE":   {encode: encodeFrame(99, 0), state: series.DeviceInvalid, detail: "id_code=7"},
+		"unreachable":    {encode: nothing, state: series.DeviceNeverConnected, detail: "connection refused"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, splitter := newTestReceiver("tcp"), new(c37118.Splitter)

@@ -24,19 +24,24 @@ func openTestGroup(t *testing.T, devices ...Device) *Group {
 	return g
 }
 
-func TestInterruptedReaderReadsTheFramesInItsSocket(t *testing.T) {
-	const frameCount = 1000
-	r, config := newTestReceiver("tcp"), testframes.BuildConfig(1, "VA")
+func connectLoopback(t *testing.T) (conn, device net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	conn, err := net.Dial("tcp", listener.Addr().String())
+	conn, err = net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	defer conn.Close()
-	device, err := listener.Accept()
+	t.Cleanup(func() { conn.Close() })
+	device, err = listener.Accept()
 	require.NoError(t, err)
-	defer device.Close()
-	_, err = device.Write(slices.Concat(testframes.EncodeData(testframes.IDCode, config, 0, 0, 1),
+	t.Cleanup(func() { device.Close() })
+	return conn, device
+}
+
+func TestInterruptedReaderReadsTheFramesInItsSocket(t *testing.T) {
+	const frameCount = 1000
+	r, config := newTestReceiver("tcp"), testframes.BuildConfig(1, "VA")
+	conn, device := connectLoopback(t)
+	_, err := device.Write(slices.Concat(testframes.EncodeData(testframes.IDCode, config, 0, 0, 1),
 		testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), testframes.EncodeData(testframes.IDCode, config, 0, 1, frameCount)))
 	require.NoError(t, err)
 	interruptReader(conn)

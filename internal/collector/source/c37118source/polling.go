@@ -39,7 +39,10 @@ func (s *polledSocket) readOnce(descriptor uintptr, buffer []byte) (size int, _ 
 	defer s.mutex.Unlock()
 	if s.err == nil {
 		size, s.err = readWithoutWaiting(descriptor, buffer)
-		s.receiver.receiveBytes(s.splitter, buffer[:size], time.Now())
+		// Corrupt data can be slow to search, so the connection's own goroutine takes over, and no other device waits for it.
+		if s.receiver.receiveBytes(s.splitter, buffer[:size], time.Now()) > 0 && setWakeUpBytes(descriptor, 1) == nil {
+			s.receiver.socket.Store(nil)
+		}
 	}
 	return size, s.err
 }

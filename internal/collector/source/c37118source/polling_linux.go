@@ -19,13 +19,15 @@ func suppressWakeUps(conn net.Conn) syscall.RawConn {
 		return nil
 	}
 	var optionError error
-	err = raw.Control(func(descriptor uintptr) {
-		optionError = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, ReadBufferBytes)
-	})
+	err = raw.Control(func(descriptor uintptr) { optionError = setWakeUpBytes(descriptor, ReadBufferBytes) })
 	if err != nil || optionError != nil {
 		return nil
 	}
 	return raw
+}
+
+func setWakeUpBytes(descriptor uintptr, size int) error {
+	return syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, size)
 }
 
 // readWithoutWaiting returns 0 and nil if the socket is empty. Linux ignores SO_RCVLOWAT in such a read.

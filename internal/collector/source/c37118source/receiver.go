@@ -50,6 +50,9 @@ type Receiver struct {
 
 	// socket is nil unless PollSocket must read the connection.
 	socket atomic.Pointer[polledSocket]
+	// unframedBytes counts the received bytes outside of valid frames. Unlike source.CorruptBytes,
+	// it includes the up to 64 KiB that a splitter keeps after a false SYNC word.
+	unframedBytes atomic.Int64
 
 	// recordedAt is the creation time of the runs of a recording, whose frames have no times of arrival.
 	recordedAt time.Time
@@ -225,10 +228,18 @@ func (r *Receiver) checkHeldFrames(now time.Time) error {
 }
 
 // receiveBytes processes the next part of the byte stream that splitter belongs to.
-func (r *Receiver) receiveBytes(splitter *c37118.Splitter, data []byte, now time.Time) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.counters.Add(source.CorruptBytes, splitter.Push(data, func(frame c37118.Frame) { r.receiveFrame(frame, now) }))
+// It searches for frames without the mutex, which the batches of all devices wait for: 16 KiB of corrupt data can take 100 ms.
+func (r *Receiver) receiveBytes(splitter *c37118.Splitter, data []byte, now time.Time) (corruptBytes int) {
+	unframedBytes := len(data)
+	corruptBytes = splitter.Push(data, func(frame c37118.Frame) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.receiveFrame(frame, now)
+		unframedBytes -= frame.GetSize()
+	})
+	r.counters.Add(source.CorruptBytes, corruptBytes)
+	r.unframedBytes.Add(int64(unframedBytes))
+	return corruptBytes
 }
 
 // receiveFrame requires the mutex, unless only one goroutine uses r.
