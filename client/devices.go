@@ -6,28 +6,35 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/go-json-experiment/json"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// deviceCallTimeout covers a takeover, and the time for which the new owner waits for reports.
-	deviceCallTimeout  = 10 * time.Second
+	// unfinalizedTimeout replaces pageTimeout while the routes show an upgrade, during which every call is refused.
+	unfinalizedTimeout = 10 * time.Second
 	devicePollInterval = 200 * time.Millisecond
 )
 
 // callDeviceService calls the owner of range 0.
 func (c *Client) callDeviceService(ctx context.Context, send func(context.Context, pbconnect.DeviceServiceClient) error) error {
-	ctx, cancel := context.WithTimeout(ctx, deviceCallTimeout)
-	defer cancel()
+	if !c.SupportsPlacementKeys() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, unfinalizedTimeout)
+		defer cancel()
+	}
 	call := routedCall{client: c, ranges: []uint32{0}, sendToEndpoint: func(ctx context.Context, endpoint queryEndpoint) error {
-		return send(ctx, transport.NewClient(c.dialer.ForwardThrough(endpoint.forwarder), endpoint.owner, pbconnect.NewDeviceServiceClient))
+		err := send(ctx, transport.NewClient(c.dialer.ForwardThrough(endpoint.forwarder), endpoint.owner, pbconnect.NewDeviceServiceClient))
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return series.Errorf(series.CodeUnavailable, "the node at %s has a release without the health of devices: upgrade the cluster", endpoint.owner)
+		}
+		return err
 	}}
 	return call.run(ctx)
 }
@@ -59,11 +66,21 @@ func (c *Client) ReportDevices(ctx context.Context, report series.CollectorRepor
 
 // ListDevices returns the devices that match filter, and their collectors. A change appears within 10 s.
 func (c *Client) ListDevices(ctx context.Context, filter series.DeviceFilter) (*series.DeviceList, error) {
+	document, err := c.ListDevicesAsJSON(ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	list := new(series.DeviceList)
+	return list, json.Unmarshal(document, list)
+}
+
+// ListDevicesAsJSON is ListDevices without the decoding of the result.
+func (c *Client) ListDevicesAsJSON(ctx context.Context, filter series.DeviceFilter) ([]byte, error) {
 	request := &pb.ListDevicesRequest{Prefix: filter.Prefix}
 	for _, state := range filter.States {
 		request.States = append(request.States, string(state))
 	}
-	ctx, cancel := context.WithTimeout(ctx, deviceCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	for {
 		var response *pb.ListDevicesResponse
@@ -71,12 +88,8 @@ func (c *Client) ListDevices(ctx context.Context, filter series.DeviceFilter) (*
 			response, err = service.ListDevices(ctx, request)
 			return err
 		})
-		if err != nil {
-			return nil, err
-		}
-		if len(response.Json) > 0 {
-			list := new(series.DeviceList)
-			return list, admission.RunInClass(ctx, admission.Bulk, func(context.Context) error { return json.Unmarshal(response.Json, list) })
+		if err != nil || len(response.Json) > 0 {
+			return response.GetJson(), err
 		}
 		if !task.System.Sleep(ctx, devicePollInterval) {
 			return nil, series.Errorf(series.CodeUnavailable, "the owner of range 0 still waits for the reports of the collectors: %w", ctx.Err())

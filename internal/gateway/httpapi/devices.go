@@ -2,14 +2,11 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
@@ -27,15 +24,7 @@ func (a *api) handleListDevices(response http.ResponseWriter, request *http.Requ
 	if err := export.CheckParameters(parameters, []string{"prefix", "state"}); err != nil {
 		return err
 	}
-	list, err := a.client.ListDevices(request.Context(), filter)
-	if err != nil {
-		return err
-	}
-	var document []byte
-	err = admission.RunInClass(request.Context(), admission.Bulk, func(context.Context) (err error) {
-		document, err = json.Marshal(list)
-		return err
-	})
+	document, err := a.client.ListDevicesAsJSON(request.Context(), filter)
 	if err == nil {
 		httpreply.WriteJSON(response, http.StatusOK, jsontext.Value(document))
 	}

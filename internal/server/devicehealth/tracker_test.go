@@ -18,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 type fakeStore struct {
@@ -181,6 +182,18 @@ func TestPrefixesOfTheCaller(t *testing.T) {
 		time.Sleep(refreshInterval)
 		expected := map[string]series.DeviceState{"mixed": "ok", "own": "ok", "sub7": "ok", "sub7/a": "ok"}
 		require.Equal(t, expected, listStates(ctx, t, tracker, &pb.ListDevicesRequest{}))
+	})
+}
+
+func TestKnownIssueOneTokenFillsTheLimitOfCollectors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := (&fakeStore{records: map[string][]byte{}}).startOwner(t, 1)
+		ctx := security.WithCaller(t.Context(), security.Caller{Prefixes: security.Prefixes{"sub7/"}})
+		for index := range maxCollectorCount {
+			_, _ = tracker.ReportDevices(ctx, buildReport(fmt.Sprint("host", index), "sub7", "ok")) // A quota would refuse some.
+		}
+		_, err := tracker.ReportDevices(t.Context(), buildReport("other", "sub8", "ok"))
+		expectedfailure.RequireFailure(t, err, "exceeds the cluster's limit")
 	})
 }
 
