@@ -52,6 +52,12 @@ Both goals are missed. Over half of the samples above 80 ms were in two periods 
 The last row of changes was expected to save 0.2 cores, and saved at most 0.08. In the profile, sending fell from 0.15 to 0.07 cores and garbage collection from 0.12 to 0.06.
 But reading rose from 0.45 to 0.50, and with ten shards the spool from 0.04 to 0.08 and scheduling from 0.04 to 0.07.
 
+## Corrupt data
+
+Each false SYNC word costs a CRC of up to 64 KiB. One device that repeated `AA 01 80 00` raised the median age of the other devices' frames from 0.13 to 0.51 s on a busy host,
+because the search held the mutex that every batch needs. It now runs without that mutex, and such a connection leaves its shard. The median stays at 0.13 s.
+The first corrupt read of a connection can still delay its shard once.
+
 ## Not built
 
 - A longer batch interval saves the most, and misses the goal for the age.
