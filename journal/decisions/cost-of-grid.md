@@ -35,6 +35,8 @@ The log therefore holds only about a third of the quota.
 | The watches of a node share each change of the routes | Nodes during handoffs: 5% | Under 1.3% |
 | An outline visits each range of a layout once, not each column | Replicas: 7% | Under 3% |
 
+With four first limits, a quarter of the streams of a device compress at the same frame, once after each flush. That burst was not measured by itself.
+
 The profile of a flush is now flat: a fifth is compression, a sixth garbage collection, and no other part has a tenth. Late frames make it compress each point 1.7 times.
 
 ## The storm of probes

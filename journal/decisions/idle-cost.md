@@ -31,7 +31,7 @@ The runs alternated on 5 CPUs of a busy host. Each cell has the cores, and the t
 
 On an otherwise idle AMD EPYC with 32 virtual cores, one run with the change used 3.0 cores: 1.9 in the nodes, 0.4 in the replicas and 0.7 in the coordinators, with 47,000 switches a second.
 That host was not measured without the change, and `fleet-keys` gained nothing on it. A switch costs about 60 µs there, three times as much as on the busy host, probably because it wakes a halted processor.
-**The gain is therefore shown only for a busy host.**
+Later, three alternating runs on such a host gave 2.7 to 2.9 cores, against 3.5 to 3.9 for release 0.4.0. They include all other changes since that release.
 
 The alignment is limited to 50 ms, so that the polls of a thousand nodes do not reach etcd in the same millisecond.
 

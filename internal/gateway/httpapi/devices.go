@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/series"
@@ -26,7 +24,7 @@ func (a *api) handleListDevices(response http.ResponseWriter, request *http.Requ
 	}
 	document, err := a.client.ListDevicesAsJSON(request.Context(), filter)
 	if err == nil {
-		httpreply.WriteJSON(response, http.StatusOK, jsontext.Value(document))
+		httpreply.WriteEncodedJSON(response, document)
 	}
 	return err
 }

@@ -181,7 +181,11 @@ func TestExpensiveRequestsToEveryEndpointDoNotStarveLiveWrites(t *testing.T) {
 	clustertest.WriteRun(t, s.client, series.MakeRunID(1, 0), "repeated", times, make([]float64, len(times)))
 	clustertest.WriteRun(t, s.client, repeatedRun, "repeated", times, slices.Repeat([]float64{1}, len(times)))
 	report := series.CollectorReport{Name: "retired"}
-	for index := range 20_000 {
+	deviceCount := 20_000
+	if buildinfo.HasRaceDetector() { // As in listExpensiveRequests.
+		deviceCount /= 25
+	}
+	for index := range deviceCount {
 		report.Devices = append(report.Devices, series.DeviceHealth{Name: fmt.Sprint("pmu", index), State: series.DeviceOK})
 	}
 	require.NoError(t, s.client.ReportDevices(t.Context(), report))

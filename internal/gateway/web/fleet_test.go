@@ -108,6 +108,7 @@ func checkEventList(page *tab, connection *client.Client) {
 	writeFrames(page.T, connection, "sag/filler::status", nil, 0, map[int]float64{101: 0x8000})
 
 	page.click("#events-tab")
+	page.waitForText("#events form button", "^Search$")
 	page.enterText("#events [name=prefix]", "sag/")
 	page.waitForText("#events .summary", "^0 events in 5 streams")
 	page.openFragment("events?prefix=sag/" + frameBounds)

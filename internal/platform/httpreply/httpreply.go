@@ -75,6 +75,13 @@ func WriteJSON(response http.ResponseWriter, status int, document any) {
 	_, _ = response.Write([]byte("\n"))
 }
 
+// WriteEncodedJSON sends document with the status 200, and spends no time on validating it.
+func WriteEncodedJSON(response http.ResponseWriter, document []byte) {
+	response.Header().Set("Content-Type", "application/json")
+	_, _ = timedWriter{response}.Write(document) // It fails only if the caller is gone.
+	_, _ = response.Write([]byte("\n"))
+}
+
 // timedWriter applies SendTimeout to each write. The server clears the deadline at the end of the request.
 type timedWriter struct{ response http.ResponseWriter }
 
