@@ -49,7 +49,7 @@ type streamCopy struct {
 }
 
 // Copy stores the selected data of each root in the objects objectPrefix-0, objectPrefix-1, ...
-// It returns roots that reach only those, with nil for a range without a selected stream.
+// It returns roots that reach only those. That of a range without a selected stream has only its version.
 func (s *Store) Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection CopySelection,
 ) (copies [][]byte, cost series.SnapshotCost, err error) {
 	objects, store := &copyObjects{Store: s.Blobs.Objects}, *s
@@ -150,7 +150,11 @@ func (c *streamCopy) copyRollups() error {
 
 func (f *flush) writeCopiedRoot(copied rangeCopy) []byte {
 	if len(copied.streams) == 0 {
-		return nil
+		if copied.root.Version == 0 {
+			return nil
+		}
+		// Without the version, each earlier deletion of a stream would count as a change since the copy.
+		return (&treeformat.RangeRoot{RangeIndex: copied.root.RangeIndex, Version: copied.root.Version}).Encode()
 	}
 	location := treeformat.Extent{RangeIndex: copied.root.RangeIndex, Height: treeformat.RootHeight}
 	f.uploader.writeBlobs(longLived, []newBlob{

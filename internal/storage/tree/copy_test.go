@@ -57,7 +57,9 @@ func TestCopyHoldsExactlyTheSelectionInItsOwnObjects(t *testing.T) {
 			copies, cost, err := r.store.Copy(r.Context(), fmt.Sprint("copy/", round), [][]byte{r.state.Root}, selection)
 			require.NoError(r, err)
 			if r.models[testIDs[0]] == nil {
-				require.Empty(r, copies[0])
+				copied, err := treeformat.ParseRoot(copies[0])
+				require.NoError(r, err)
+				require.Equal(r, treeformat.RangeRoot{RangeIndex: copied.RangeIndex, Version: r.getVersion()}, copied)
 				continue
 			}
 			expected := selectPoints(r.models[testIDs[0]].getPoints(), selection.Interval)
@@ -75,6 +77,20 @@ func TestCopyHoldsExactlyTheSelectionInItsOwnObjects(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDeletionBeforeAnEmptyCopyIsNoChange(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.write(id, makeRamp(0, 10))
+	r.flush(Maintenance{})
+	r.deleteStream(id)
+	r.flush(Maintenance{})
+	copies, _, err := r.store.Copy(t.Context(), "copy", [][]byte{r.state.Root}, CopySelection{func(series.Stream) bool { return true }, series.AllTime})
+	require.NoError(t, err)
+	since, err := GetVersion(copies[0])
+	require.NoError(t, err)
+	_, changed := r.openChanges(id, since)
+	require.Empty(t, changed)
 }
 
 func TestDifferenceMatchesFullWalksOfBothRoots(t *testing.T) {

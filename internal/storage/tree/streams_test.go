@@ -208,7 +208,7 @@ func newFleetRange(t *testing.T, shape treeformat.Shape, writesIndex bool) *flee
 		for _, id := range r.ids {
 			r.getBuffer(id).Append(points.Times, points.Values)
 		}
-		r.store.Executor.IsSerial = true // The order of the blobs decides which reads are combined.
+		r.store.Executor.IsSerial = !writesIndex // Without slices, the order of the blobs decides which reads are combined.
 		r.flush(Maintenance{})
 		r.store.Executor.IsSerial = false
 	}

@@ -4,19 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
-	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
 // changeBytes is the memory of one changed interval of a page.
 const changeBytes = 64
-
-// maxCommitDelay bounds the retries of a query whose snapshot is newer than the owner's root. Afterwards, all time counts as changed.
-const maxCommitDelay = 30 * time.Second
 
 // addChanges fills the page of builder with the intervals of a stream that changed after the snapshot that request names.
 func (s *service) addChanges(
@@ -30,20 +25,15 @@ func (s *service) addChanges(
 	if isHidden(ctx, state) {
 		return nil
 	}
-	sinceRoot, err := treeformat.ParseRoot(roots[series.RangeOf(id, len(roots))])
+	version, err := tree.GetVersion(roots[series.RangeOf(id, len(roots))])
 	if err != nil {
 		return err
 	}
 	// OpenChanges reports a damaged root.
-	if readVersion, err := tree.GetVersion(state.Root); err == nil && readVersion < sinceRoot.Version {
-		if request.Snapshot != 0 {
-			return series.Errorf(series.CodeInvalid, "the snapshot that the query reads is older than the snapshot since; exchange them")
-		}
-		if s.cluster.GetScheduler().Since(time.Unix(0, sinceRoot.VersionStamp.Time)).Abs() < maxCommitDelay {
-			return series.Errorf(series.CodeUnavailable, "the snapshot since has a flush whose commit this node has not yet seen")
-		}
+	if readVersion, err := tree.GetVersion(state.Root); err == nil && request.Snapshot != 0 && readVersion < version {
+		return series.Errorf(series.CodeInvalid, "the snapshot that the query reads is older than the snapshot since; exchange them")
 	}
-	changes, err := s.store.OpenChanges(ctx, state, id, sinceRoot.Version, builder.interval)
+	changes, err := s.store.OpenChanges(ctx, state, id, version, builder.interval)
 	if err != nil {
 		return err
 	}
