@@ -39,3 +39,7 @@ At 120 Hz the two cores are saturated, and values reach the command after the wa
 
 A lookup of each stream of each change took 43% of the command's time. One lookup for each shared slice of streams took 60 Hz from 0.39 cores to the figures above, and 30 Hz from 0.26.
 Those earlier figures are single runs.
+
+## On a quiet host
+
+One later run gave the command a core of its own on 32 cores. At 120 Hz it used 0.44 of that core, flagged no device, and was at most 26 ms late.

@@ -54,3 +54,7 @@ The command has one thread. It shares two cores of a busy virtual machine with t
 
 In these runs, the expected number of alarms arrived, and 40 checked streams equalled their queries. Two further runs gave no figures: at 30 Hz a node was taken over during the
 check, and its queries timed out; at 120 Hz the backlog did not end within a minute. At 120 Hz the two cores are saturated. A cluster on other machines is not measured.
+
+## On a quiet host
+
+One later run gave the command a core of its own on 32 cores. At 120 Hz it used 0.61 of that core, and the slowest alarm took 216 ms.
