@@ -44,6 +44,7 @@ func (n *flushingNode) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusReq
 		<-ctx.Done()
 		return nil, errors.New("the node is paused")
 	}
+	task.System.Sleep(ctx, time.Microsecond) // Aligned timers give equal tickets, which must all exist before a real call could read them.
 	return &pb.NodeStatus{Journal: uint64(n.journal.ID), FlushTicket: n.flusher.GetTicket()}, nil
 }
 
