@@ -17,8 +17,8 @@ import (
 // minQueryBytes is the size of the headers of a query.
 const minQueryBytes = 512
 
-func (c *Client) sendProbe(ctx context.Context, probe *route.Probe) (isAnswered bool) {
-	if !c.probeLimiter.waitForStart(ctx) {
+func (c *Client) sendProbe(ctx context.Context, probe *route.Probe, isAwaited func() bool) (isAnswered bool) {
+	if !c.probeLimiter.waitForStart(ctx, isAwaited) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, route.ProbeTimeout)
@@ -102,7 +102,11 @@ func (p *queryPaths) reportLate(owner string) {
 }
 
 func (p *queryPaths) runProbe(probe *route.Probe) {
-	isAnswered := p.client.sendProbe(p.client.ctx, probe)
+	isAnswered := p.client.sendProbe(p.client.ctx, probe, func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return p.selector.IsAwaited(probe)
+	})
 	p.applyEvent(func() { p.selector.HandleProbeResult(time.Now(), probe, isAnswered) })
 }
 

@@ -34,17 +34,18 @@ func newProbeLimiter(waitForTurn func()) *probeLimiter {
 	}
 }
 
-// waitForStart returns false if ctx ends first.
-func (l *probeLimiter) waitForStart(ctx context.Context) bool {
-	if err := l.rate.Wait(ctx); err != nil {
-		return false
-	}
+// waitForStart returns false if ctx ends first, or if isAwaited returns false. Such a probe delays no other one:
+// a race whose first probe waits here adds 15 more, so a queue that retained them would never become empty.
+func (l *probeLimiter) waitForStart(ctx context.Context, isAwaited func() bool) bool {
 	if !l.turnPermits.AcquireUnlessDone(ctx) {
 		return false
 	}
 	defer l.turnPermits.Release()
+	if !isAwaited() || l.rate.Wait(ctx) != nil {
+		return false
+	}
 	l.waitForTurn()
-	return true
+	return isAwaited()
 }
 
 // waitInRunQueue waits behind the runnable threads of the host, and then behind the runnable goroutines.

@@ -189,7 +189,7 @@ func (c *Client) getQueryService(endpoint queryEndpoint) pbconnect.QueryServiceC
 	service, ok := c.queryServices.Load(endpoint)
 	if !ok {
 		dialer := c.dialer.ForwardThrough(endpoint.forwarder)
-		service = transport.NewClient(dialer, endpoint.owner, pbconnect.NewQueryServiceClient)
+		service = transport.NewFailFastClient(dialer, endpoint.owner, pbconnect.NewQueryServiceClient)
 		c.queryServices.Store(endpoint, service)
 	}
 	return service.(pbconnect.QueryServiceClient)

@@ -239,9 +239,10 @@ func (w *routeWatcher) follow(ctx context.Context, follower int) {
 			return !wasOwner || table == previous || table.routes.HasOwner(source)
 		})
 		searchTimer.Stop()
-		// A refused connection costs little. An attempt that has timed out may have added to an overload.
+		// A refused connection costs little. An attempt that has timed out may have added to an overload,
+		// and the replacements of a crashed source would compete with the sessions of its takeover.
 		if time.Since(startedAt) >= replacementBackoff.Initial && !w.isSearching() {
-			replacementBackoff.Wait(watchContext, task.System, failureCount)
+			replacementBackoff.Wait(watchContext, task.System, max(failureCount, 1))
 		}
 		endWatch()
 		roundCount := (failureCount + routeAttemptsPerRound - 1) / routeAttemptsPerRound

@@ -146,7 +146,11 @@ func (w *Writer) executeActions(canSendInline bool) (idleConnections []*writeCon
 }
 
 func (w *Writer) runProbe(probe *route.Probe) {
-	isAnswered := w.client.sendProbe(w.ctx, probe)
+	isAnswered := w.client.sendProbe(w.ctx, probe, func() bool {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return w.queue.IsProbeAwaited(probe)
+	})
 	if w.ctx.Err() == nil {
 		w.applyEvent(func() { w.queue.HandleProbeResult(time.Now(), probe, isAnswered) })
 	}

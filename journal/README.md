@@ -38,6 +38,8 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [The cost of `grid`, and of a thousand small collectors](decisions/cost-of-grid.md)
 - [The cost of an idle cluster](decisions/idle-cost.md)
 - [96 M points/s, and 256 nodes](decisions/scale.md)
+- [Where the time goes at full size](decisions/where-the-time-goes.md)
+- [Where the time goes at full size](decisions/where-the-time-goes.md)
 
 ### Load and memory
 
@@ -139,7 +141,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Serve only format version 4 and later](decisions/oldest-served-version.md)
 
-### Testing
+### Testing and the structure of the code
 
 - [Deterministic simulation](decisions/simulation.md)
 - [Checking histories of real processes](decisions/history-checker.md)
@@ -148,7 +150,11 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Checking the collector at full size](decisions/device-workload.md)
 - [Separate machines: power loss, partitions and scale](decisions/separate-machines.md)
 - [Independent checks](decisions/independent-check.md)
+- [Independent check of the sites](decisions/independent-check-sites.md)
+- [Independent check of writes](decisions/independent-check-writes.md)
+- [The independent check of retention, tokens, fleet queries and outputs](decisions/independent-check-access.md)
 - [The stages of CI](decisions/ci-stages.md)
+- [Fewer mechanisms, but more code](decisions/fewer-mechanisms.md)
 
 ## Bugs
 
@@ -165,5 +171,6 @@ The name of each file says what went wrong.
 | [import-export](bugs/import-export) | Files |
 | [journal](bugs/journal) | Journal replicas and their disks |
 | [quantities](bugs/quantities) | Quantities and resampling |
+| [rules](bugs/rules) | Derived streams and alarms |
 | [security](bugs/security) | Tokens and certificates |
 | [storage](bugs/storage) | Flushes, damage and the object store |

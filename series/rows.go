@@ -27,6 +27,8 @@ type Batch struct {
 type Segment struct {
 	StreamIndex int
 	End         int
+	// RepeatsTimes says that the rows have the times of the previous segment. Their own elements of Times are then undefined.
+	RepeatsTimes bool
 }
 
 // ExtendSegments returns segments in which the further rows up to end belong to the stream with streamIndex.
@@ -34,7 +36,7 @@ func ExtendSegments(segments []Segment, streamIndex, end int) []Segment {
 	if last := len(segments) - 1; last >= 0 && segments[last].StreamIndex == streamIndex {
 		segments = segments[:last]
 	}
-	return append(segments, Segment{streamIndex, end})
+	return append(segments, Segment{StreamIndex: streamIndex, End: end})
 }
 
 // ToRows returns p as one column. It shares memory with p.

@@ -119,10 +119,11 @@ func testPythonExample(t *testing.T, runner commandRunner) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// For a path, pandas opens a Python file. A thread of Arrow that releases it during the exit aborts the interpreter.
 	command := exec.CommandContext(t.Context(), interpreter, "-B", "-c", `
-import sys, pandas, read_pandas
+import sys, pandas, pyarrow, read_pandas
 frame = read_pandas.read_frame(sys.argv[1], prefix="p/")
-pandas.testing.assert_frame_equal(frame, pandas.read_parquet(sys.argv[2]).set_index("time"), check_exact=True)
+pandas.testing.assert_frame_equal(frame, pandas.read_parquet(pyarrow.OSFile(sys.argv[2])).set_index("time"), check_exact=True)
 print(frame.index[0], frame["p/=a [V]"].tolist())`, node.HTTPURL, filepath.Join(runner.directory, "exported.parquet"))
 	command.Dir = "../../examples/python"
 	if actual, err := command.CombinedOutput(); err != nil || string(actual) != "2024-01-31 12:00:00.000000001+00:00 [-0.0, 0.1, 2.0]\n" {

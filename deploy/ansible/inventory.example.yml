@@ -7,7 +7,7 @@ all:
     # One URL, or SITE=URL for each site.
     phasordb_object_stores:
       - s3://BUCKET/PREFIX
-    # Further lines of phasordb.env. Keep the keys in Ansible Vault.
+    # Further lines of phasordb.env, or {}. Keep the keys in Ansible Vault.
     phasordb_environment:
       AWS_ACCESS_KEY_ID: "{{ vault_access_key_id }}"
       AWS_SECRET_ACCESS_KEY: "{{ vault_secret_access_key }}"

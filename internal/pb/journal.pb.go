@@ -669,8 +669,8 @@ type JournalUsage struct {
 	WriterCount int64                  `protobuf:"varint,3,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
 	// The replica's memory limit, less the records that are in no segment file yet. It can be negative.
 	FreeMemoryBytes int64 `protobuf:"varint,4,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
-	// The used part of the directory, from 0 to 100. A record without a segment file counts twice.
-	// It is at least the part that those records fill of 3 GiB.
+	// The pressure on the directory, from 0 to 100. Nodes flush from 50 on.
+	// It is at least the part that those records fill of 4 GiB.
 	DirectoryPercent int64 `protobuf:"varint,5,opt,name=directory_percent,json=directoryPercent,proto3" json:"directory_percent,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

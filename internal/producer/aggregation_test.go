@@ -225,9 +225,9 @@ func TestOneAnsweredProbeOpensFewDirectConnections(t *testing.T) {
 
 func TestStalledAggregatedProducerRarelyRefreshesItsRoutes(t *testing.T) {
 	f := newRelayFixture(t, crowdedIntervalMs)
-	f.writeAndWait(minAggregatedRouteAge)
+	f.writeAndWait(minSharedRouteAge)
 	f.isReachable = func(_ *Aggregator, address string) bool { return address != "node0" }
-	f.writeAndWait(2 * minAggregatedRouteAge)
+	f.writeAndWait(2 * minSharedRouteAge)
 	require.Equal(t, 2, f.refreshCount)
 }
 

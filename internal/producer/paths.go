@@ -29,9 +29,16 @@ func (q *Queue) HandleProbeResult(now time.Time, probe *route.Probe, isAnswered 
 	q.applyPathEvents(now)
 }
 
+// IsProbeAwaited reports whether the outcome of a StartProbe can still have an effect.
+func (q *Queue) IsProbeAwaited(probe *route.Probe) bool { return q.paths.IsAwaited(probe) }
+
+// isOneOfManyDirectProducers reports whether hundreds of producers may react to the same delay, each with TLS handshakes.
+func (q *Queue) isOneOfManyDirectProducers() bool { return q.HasRounds() && !q.aggregation.isEnabled }
+
 // checkPaths reports the late links to the selector.
 func (q *Queue) checkPaths(now time.Time) {
 	q.decayToleratedWait(now)
+	q.paths.SetManyProducers(q.isOneOfManyDirectProducers())
 	lateLatency, stallTimeout := max(q.paths.GetLateLatency(), q.toleratedWait), max(StaleRouteTimeout, q.toleratedWait)
 	isStalled := func(l *link) bool { return now.Sub(l.progressAt) > stallTimeout }
 	isInOutage := q.isInOutage()

@@ -154,3 +154,27 @@ func TestEndedForwarderIsLeftWithoutAProbe(t *testing.T) {
 	f.advanceClock(TickInterval)
 	require.Equal(t, route.Direct, f.getConnection("a").session.Forwarder)
 }
+
+func TestOneOfManyProducersAddsFewHandshakesToATakeover(t *testing.T) {
+	f := newFixture(t, Config{}, 8)
+	for index, address := range []string{"b", "c", "d", "e", "f", "g", "h"} {
+		f.moveRange(index+1, address)
+	}
+	f.advanceClock(minSharedRouteAge)
+	f.submitFrame(f.newLayout(0), 10)
+	c := f.getConnection("a")
+	f.deliverResponse(c, &pb.WriteResponse{RequestIntervalMs: 16})
+	f.requirePoints(c, point{0, 1, 10})
+	const noForwarder = "none"
+	f.answerProbes(240*time.Millisecond, noForwarder)
+	require.Empty(t, f.probes)
+	f.answerProbes(500*time.Millisecond, noForwarder)
+	require.Len(t, f.probes, 2, "the direct path and one forwarder")
+	require.Zero(t, f.refreshCount)
+
+	f.answerProbes(sharedStaleRouteTimeout, noForwarder)
+	require.Equal(t, 1, f.refreshCount)
+	last := f.probes[len(f.probes)-1].Forwarder
+	f.answerProbes(2*time.Second, last)
+	require.Equal(t, last, f.getConnection("a").session.Forwarder)
+}

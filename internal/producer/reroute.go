@@ -16,17 +16,20 @@ func (q *Queue) SetRoutes(now time.Time, routes *RouteTable) {
 	previous := q.routing.routes
 	changedRanges := routes.listChangedRanges(previous)
 	suspendedUntil := maps.Clone(q.routing.suspendedUntil)
-	for _, rangeID := range changedRanges {
-		delete(suspendedUntil, rangeID)
-	}
+	maps.DeleteFunc(suspendedUntil, func(rangeID uint32, _ time.Time) bool {
+		_, isChanged := slices.BinarySearch(changedRanges, rangeID)
+		return isChanged
+	})
 	q.applyRouting(now, &Routing{routes: routes, suspendedUntil: suspendedUntil}, changedRanges)
 	if !routes.hasSameOwners(previous) {
 		q.removeObsoleteLinks(now)
 		q.paths.SetNodes(routes.ListNodes())
 		q.selectAggregators(now)
 	}
-	for _, rangeID := range changedRanges {
-		q.resumeLink(now, q.linksByAddress[routes.GetRoute(rangeID).Owner.Address])
+	if slices.ContainsFunc(q.links, func(l *link) bool { return l.isPostponed }) {
+		for _, rangeID := range changedRanges {
+			q.resumeLink(now, q.linksByAddress[routes.GetRoute(rangeID).Owner.Address])
+		}
 	}
 }
 
@@ -93,6 +96,9 @@ func (q *Queue) applyRouting(now time.Time, next *Routing, changedRanges []uint3
 	rangesByAddress := map[string][]uint32{}
 	for _, rangeID := range changedRanges {
 		address, epoch := q.routing.resolveRange(rangeID)
+		if q.linksByAddress[address] == nil {
+			continue // With placement keys, that holds for most of the thousands of ranges of a lost site.
+		}
 		if nextAddress, nextEpoch := next.resolveRange(rangeID); nextAddress != address || nextEpoch != epoch {
 			rangesByAddress[address] = append(rangesByAddress[address], rangeID)
 		}

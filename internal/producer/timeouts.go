@@ -12,9 +12,11 @@ const (
 	TickInterval = route.TickInterval
 	// StaleRouteTimeout is the time without progress after which the routes are fetched from another node.
 	StaleRouteTimeout = 300 * time.Millisecond
-	// A refresh costs a TLS handshake and often the whole table, and hundreds of aggregated producers stall
-	// together. So those refresh only if the routes have neither changed nor been refreshed for minAggregatedRouteAge.
-	minAggregatedRouteAge = 2 * time.Second
+	// A refresh costs a TLS handshake and often the whole table, and hundreds of producers stall together. So one of many
+	// refreshes only if the routes have neither changed nor been refreshed for minSharedRouteAge. Without an aggregator,
+	// it also waits for sharedStaleRouteTimeout, because the refresh would compete with its handshake with the successor.
+	minSharedRouteAge       = 2 * time.Second
+	sharedStaleRouteTimeout = time.Second
 	// A session without progress is replaced after sessionTimeout. The timeout then
 	// doubles, so that a node which is only slow can acknowledge in the end.
 	sessionTimeout      = 5 * time.Second
@@ -31,7 +33,7 @@ func (q *Queue) Tick(now time.Time) {
 	q.expireAbandonedParts(now)
 	mayHaveStaleRoutes := q.resumeRanges(now)
 	for _, l := range q.links {
-		if l.isStalled(now) {
+		if l.isStalled(now) && (!q.isOneOfManyDirectProducers() || now.Sub(l.progressAt) > sharedStaleRouteTimeout) {
 			mayHaveStaleRoutes = true
 		}
 		if l.parts.length > 0 && q.isExpired(now, l.minSubmittedAt) {
@@ -55,7 +57,7 @@ func (q *Queue) Tick(now time.Time) {
 }
 
 func (q *Queue) refreshRoutes(now time.Time) {
-	if !q.aggregation.isEnabled || now.Sub(q.routesRenewedAt) >= minAggregatedRouteAge {
+	if isOneOfMany := q.aggregation.isEnabled || q.HasRounds(); !isOneOfMany || now.Sub(q.routesRenewedAt) >= minSharedRouteAge {
 		q.routesRenewedAt = now
 		q.addAction(Action{Kind: RefreshRoutes})
 	}

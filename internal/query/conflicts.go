@@ -3,12 +3,17 @@ package query
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
+
+// A result with minEarlyCheckCount streams or windows is expected to need CheckAllConflicts.
+const minEarlyCheckCount = 256
 
 // conflictWatch finds out whether the result of a query depends on a time at which runs have different values.
 //
@@ -20,6 +25,8 @@ type conflictWatch struct {
 	// ids are the stored streams that the result depends on. They are cleared by the check.
 	ids      []series.StreamID
 	interval series.Interval
+	// earlyCheck, if not nil, ends when isObserved has those of ids that had a conflict at the start of the scan.
+	earlyCheck iter.Seq2[[]bool, error]
 	// selectsRun says that the result has no preferred versions, so the watch serves only CheckExpiry.
 	selectsRun bool
 }
@@ -38,7 +45,17 @@ func (e *Executor) WatchConflicts() {
 
 func (e *Executor) watchStreams(ids []series.StreamID, interval series.Interval) {
 	if e.conflicts != nil {
-		e.conflicts.ids, e.conflicts.interval = ids, interval
+		e.conflicts.ids, e.conflicts.interval, e.conflicts.earlyCheck = ids, interval, nil
+	}
+}
+
+// startConflictCheck sends the requests of CheckAllConflicts beside those of a long result, whose first byte they would otherwise delay.
+func (e *Executor) startConflictCheck(ctx context.Context, windowCount uint64) {
+	if watch := e.conflicts; watch != nil && max(uint64(len(watch.ids)), windowCount) >= minEarlyCheckCount {
+		reader, ids, interval := e.Reader, watch.ids, watch.interval
+		watch.earlyCheck = task.Prefetch(ctx, reader.GetScheduler(), func(yield func([]bool, error) bool) {
+			yield(reader.HasConflicts(ctx, ids, interval))
+		})
 	}
 }
 
@@ -55,12 +72,20 @@ func (e *Executor) CheckObservedConflicts(ctx context.Context) error {
 
 // CheckAllConflicts can precede the last read of the query.
 func (e *Executor) CheckAllConflicts(ctx context.Context) error {
-	return e.checkConflicts(ctx, e.conflicts.ids)
+	if e.conflicts.earlyCheck == nil {
+		return e.checkConflicts(ctx, e.conflicts.ids)
+	}
+	for _, err := range e.conflicts.earlyCheck {
+		if err != nil {
+			return err
+		}
+	}
+	return e.CheckObservedConflicts(ctx)
 }
 
 // checkConflicts warns of those of candidates that have a conflict in the watched interval, and ends the watch.
 func (e *Executor) checkConflicts(ctx context.Context, candidates []series.StreamID) error {
-	e.conflicts.ids = nil
+	e.conflicts.ids, e.conflicts.earlyCheck = nil, nil
 	if len(candidates) == 0 {
 		return e.CheckExpiry(ctx)
 	}

@@ -21,6 +21,8 @@ type dataset struct {
 	interval series.Interval
 	// widenedInterval is set for windows, which WindowRule.MaxCount extends beyond interval.
 	widenedInterval series.Interval
+	// windowCount is that of the grid, if widenedInterval is set.
+	windowCount uint64
 	// quantities has one element for each of streams. It is nil if the query returns stored points unchanged.
 	quantities []*quantity.Quantity
 	reader     quantity.Reader
@@ -58,6 +60,9 @@ func (e *Executor) checkScan(ctx context.Context, data *dataset) error {
 	if e.conflicts != nil {
 		e.conflicts.selectsRun = data.plan.Run != nil
 		e.watchStreams(data.listInputIDs(), data.reader.GetInputInterval(cmp.Or(data.widenedInterval, data.interval)))
+		if data.plan.Search == nil && !data.plan.calibrates { // Their results are short, or computed before the first byte.
+			e.startConflictCheck(ctx, data.windowCount)
+		}
 	}
 	if err := e.checkAngleUnits(ctx, data); err != nil || data.reader.StatusMask == 0 {
 		return err

@@ -90,6 +90,8 @@ type Plan struct {
 	Search  *series.EventSearch
 	// AllowsAnyOrder lets a batch have its streams in the order of their storage, which is faster to read.
 	AllowsAnyOrder bool
+	// AllowsRepeatedTimes lets a batch have segments with RepeatsTimes.
+	AllowsRepeatedTimes bool
 	// calibrates is set by the executor for a result that compares the values of different streams.
 	calibrates bool
 }

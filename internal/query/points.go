@@ -95,7 +95,7 @@ func (e *Executor) ScanBatches(ctx context.Context, plan *Plan) (result Result[s
 		return result, err
 	}
 	if data.quantities == nil { // The scan starts now, so that it overlaps the count of the flagged samples.
-		result = Result[series.Batch]{data.streams, e.getPointReader(plan).ScanBatches(ctx, data.listInputIDs(), data.interval), ctx}
+		result = Result[series.Batch]{data.streams, e.getPointReader(plan).ScanBatches(ctx, data.listInputIDs(), data.interval, plan.AllowsRepeatedTimes), ctx}
 	} else {
 		result = e.scanQuantityBatches(ctx, data)
 	}
@@ -116,7 +116,7 @@ func (e *Executor) scanQuantityBatches(ctx context.Context, data dataset) Result
 	streams, storedIDs := reorder(data.streams, slices.Concat(storedIndexes, computedIndexes)), series.ListIDs(reorder(data.streams, storedIndexes))
 	data.quantities = reorder(data.quantities, computedIndexes)
 	return Result[series.Batch]{streams, func(yield func(series.Batch, error) bool) {
-		for batch, err := range e.Reader.ScanBatches(ctx, storedIDs, data.interval) {
+		for batch, err := range e.Reader.ScanBatches(ctx, storedIDs, data.interval, data.plan.AllowsRepeatedTimes) {
 			if !yield(batch, err) || err != nil {
 				return
 			}

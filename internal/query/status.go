@@ -18,6 +18,9 @@ const (
 	statusLookupTimeoutPerStream = time.Millisecond
 )
 
+// From minGroupedStreams, a lookup for each device saves more time than a second one for the remaining streams can take.
+const minGroupedStreams = 1024
+
 // countExcluded adds a warning for each status stream that excludes samples or that a snapshot lacks, and sets data.excluded.
 func (e *Executor) countExcluded(ctx context.Context, data *dataset) error {
 	if err := e.warnOfMissingStatuses(ctx, data.quantities); err != nil {
@@ -121,6 +124,27 @@ func (e *Executor) FindStatusStreams(ctx context.Context, plan *Plan) ([]*series
 	return statuses, nil
 }
 
+// findDistinctStatuses is findDefaultStatuses, but of many streams it omits those that share the status stream of another.
+func (e *Executor) findDistinctStatuses(ctx context.Context, plan *Plan, streams []series.Stream, interval series.Interval) (dataset, error) {
+	if len(streams) < minGroupedStreams || !plan.Selection.HasMetadata() {
+		return e.findDefaultStatuses(ctx, plan, e.prefetchStatuses(ctx, plan, streams), streams, interval)
+	}
+	first, siblings := quantity.GroupByDevice(streams)
+	data, err := e.findDefaultStatuses(ctx, plan, e.Reader, first, interval)
+	var unresolved []series.Stream
+	for position, stored := range data.quantities {
+		if !stored.HasUsualStatus() {
+			unresolved = append(unresolved, reorder(streams, siblings[position])...)
+		}
+	}
+	if err != nil || len(unresolved) == 0 {
+		return data, err
+	}
+	rest, err := e.findDefaultStatuses(ctx, plan, e.Reader, unresolved, interval)
+	data.quantities = append(data.quantities, rest.quantities...)
+	return data, err
+}
+
 // reportIncludedFlags adds a warning for each status stream that flags samples in the columns of data that keep those by default.
 func (e *Executor) reportIncludedFlags(ctx context.Context, data dataset) error {
 	plan, streams := data.plan, data.streams
@@ -130,7 +154,7 @@ func (e *Executor) reportIncludedFlags(ctx context.Context, data dataset) error 
 	if !plan.Status.CountsFlagged || plan.KeepsFlaggedSamples() || data.reader.StatusMask != 0 && !plan.KeepsStoredColumns {
 		return nil
 	}
-	data, err := e.findDefaultStatuses(ctx, plan, e.prefetchStatuses(ctx, plan, streams), streams, data.interval)
+	data, err := e.findDistinctStatuses(ctx, plan, streams, data.interval)
 	if err != nil {
 		return err
 	}

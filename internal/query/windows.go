@@ -38,29 +38,35 @@ func (e *Executor) scanDatasetWindows(ctx context.Context, data dataset) (result
 		e.Reader.UsesStatistics = true
 		data.reader.Source = e.newQuantityReader(data.reader.StatusMask).Source
 	}
-	grid, err := e.chooseGrid(ctx, data)
+	grid, covered, err := e.chooseGrid(ctx, data)
 	if err == nil {
 		ctx, err = e.ReserveScan(ctx, data.streams)
 	}
 	if err != nil {
 		return result, err
 	}
-	result = WindowResult{Result[windowPart]{Streams: data.streams, Context: ctx}, grid.Width}
-	owners := e.Reader
+	owners, isPushedDown := e.Reader, e.canPushDown(plan, data.streams)
 	owners.UsesArithmeticMeans = plan.Windows.Mean == quantity.MeanArithmetic
-	if e.canPushDown(plan, data.streams) {
+	var summaries quantity.WindowScanner
+	if plan.SummarizesStoredPoints() && !isPushedDown { // Only kept statistics can still change the grid, and then waste this scan.
+		summaries = quantity.StartScan(ctx, owners.GetScheduler(), owners.ScanWindows, series.ListIDs(data.streams), grid)
+	} else if scalesStoredPoints {
+		summaries = owners.ScanWindows
+	}
+	if plan.Windows.MaxCount > 0 {
+		if grid, err = e.alignToStatistics(ctx, data.listGridIDs(), covered, plan.Windows.MaxCount); err != nil {
+			return result, err
+		}
+	}
+	result = WindowResult{Result[windowPart]{Streams: data.streams, Context: ctx}, grid.Width}
+	if isPushedDown {
 		e.warnOfCoverage(data.interval)
 		e.expectLateWarnings()
 		result.Parts = e.reportOmittedMeans(data.streams, e.scanPushedWindows(ctx, owners, data, grid))
 		return result, nil
 	}
-	var summaries quantity.WindowScanner
-	if plan.SummarizesStoredPoints() {
-		summaries = quantity.StartScan(ctx, owners.GetScheduler(), owners.ScanWindows, series.ListIDs(data.streams), grid)
-	} else if scalesStoredPoints {
-		summaries = owners.ScanWindows
-	}
 	if data, err = e.prepareWindows(ctx, data, grid.Interval); err == nil {
+		data.windowCount = uint64(grid.Interval.End-grid.Interval.Start) / uint64(max(grid.Width, 1))
 		err = e.checkScan(ctx, &data)
 	}
 	if err != nil {
@@ -78,33 +84,37 @@ func (e *Executor) scanDatasetWindows(ctx context.Context, data dataset) (result
 	return result, nil
 }
 
-func (e *Executor) chooseGrid(ctx context.Context, data dataset) (grid quantity.WindowGrid, err error) {
+// listGridIDs returns the streams whose points and statistics determine the windows of WindowRule.MaxCount.
+func (d *dataset) listGridIDs() []series.StreamID {
+	if d.plan.isAnalysis() {
+		return d.listInputIDs()
+	}
+	return series.ListIDs(d.streams)
+}
+
+// chooseGrid ignores kept statistics. With WindowRule.MaxCount, it also returns the interval that the windows must cover.
+func (e *Executor) chooseGrid(ctx context.Context, data dataset) (grid quantity.WindowGrid, covered series.Interval, err error) {
 	rule, bounds := data.plan.Windows, data.plan.Bounds
 	if rule.Mean == quantity.MeanCircular {
 		for _, selected := range data.quantities {
 			if err := selected.CheckCircularMean(); err != nil {
-				return grid, series.AsError(err).WithPrefix("mean=circular")
+				return grid, covered, series.AsError(err).WithPrefix("mean=circular")
 			}
 		}
 	}
 	if rule.MaxCount == 0 {
 		if rule.Width <= 0 {
-			return grid, invalidf("width=%v, expected a positive duration", rule.Width)
+			return grid, covered, invalidf("width=%v, expected a positive duration", rule.Width)
 		}
 		if bounds.OmitsStart { // Anchor the windows at the Unix epoch.
 			bounds.Start = min(series.MinTime/int64(rule.Width)*int64(rule.Width), bounds.End)
 		}
-		return quantity.WindowGrid{Interval: bounds.Interval, Width: rule.Width}, bounds.Validate()
+		return quantity.WindowGrid{Interval: bounds.Interval, Width: rule.Width}, covered, bounds.Validate()
 	}
-	ids := series.ListIDs(data.streams)
-	if data.plan.isAnalysis() {
-		ids = data.listInputIDs()
+	if covered, err = e.limitToData(ctx, data.listGridIDs(), bounds); err == nil {
+		grid.Interval, grid.Width = covered.AlignWindows(rule.MaxCount)
 	}
-	interval, err := e.limitToData(ctx, ids, bounds)
-	if err != nil {
-		return grid, err
-	}
-	return e.alignToStatistics(ctx, ids, interval, rule.MaxCount)
+	return grid, covered, err
 }
 
 // prepareWindows completes data, whose windows cover interval. They exclude bad samples by default. The result has quantities.

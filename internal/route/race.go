@@ -9,9 +9,9 @@ const (
 	// The first alternative starts one typical latency after the current path, within these limits.
 	minAlternativeDelay = 15 * time.Millisecond
 	maxAlternativeDelay = 100 * time.Millisecond
-	// The probes of a thousand clients for one failed host would need 100,000 TLS handshakes. So a client
-	// with aggregators tries no other forwarder before a takeover would have ended.
-	aggregatedForwarderDelay = 500 * time.Millisecond
+	// The probes of a thousand clients for one failed host would need 100,000 TLS handshakes. So a client among
+	// many producers tries only its aggregators, or else one forwarder, before a takeover would have ended.
+	furtherForwarderDelay = 500 * time.Millisecond
 	// Each round tries twice as many forwarders as the previous one. Most hosts reach an owner that keeps its ranges,
 	// so the 15 forwarders of maxRoundCount rounds almost certainly include one of those.
 	maxRoundCount = 4
@@ -126,16 +126,22 @@ func (s *Selector) isRoundDue(now time.Time, p *path) bool {
 		return false
 	case r.current != nil && r.current.IsPadded:
 		return age >= paddedAlternativeDelay<<r.roundCount
+	case s.hasManyProducers && r.roundCount > 0:
+		return age >= furtherForwarderDelay<<(r.roundCount-1)
 	case !s.usesAggregators(p) || r.roundCount == 0:
 		return !r.hasPendingProbe() || age >= min(delay, maxAlternativeDelay)<<r.roundCount
 	case r.roundCount == 1:
 		return age >= 2*delay
 	default:
-		return age >= aggregatedForwarderDelay<<(r.roundCount-2)
+		return age >= furtherForwarderDelay<<(r.roundCount-2)
 	}
 }
 
 func (r *race) hasPendingProbe() bool { return r.current != nil || len(r.alternatives) > 0 }
+
+func (r *race) isAwaited(probe *Probe) bool {
+	return probe == r.current || probe == r.repetition || (r.winner == nil && slices.Contains(r.alternatives, probe))
+}
 
 // startRound probes the next paths in the order of their cost: the aggregators, the direct path, and then further forwarders.
 func (s *Selector) startRound(now time.Time, p *path) {

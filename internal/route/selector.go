@@ -26,6 +26,8 @@ const (
 	// A response is late after lateFactor times the typical latency, and at least minLateLatency.
 	minLateLatency = 50 * time.Millisecond
 	lateFactor     = 3
+	// Among many producers, the minimum exceeds the takeover of a crashed host, and the first write to a successor in another site.
+	minSharedLateLatency = 250 * time.Millisecond
 	// A new sample has the weight 1/latencySmoothing in the typical latency.
 	latencySmoothing = 16
 	// A race opens up to 33 connections, so racing for all owners would overload a busy cluster further.
@@ -86,6 +88,8 @@ func (p *Probe) HasOvertaken(now, startedAt time.Time) bool {
 type Selector struct {
 	nodes       []Node
 	aggregators []string
+	// hasManyProducers means that many other clients probably react to the same faults and delays.
+	hasManyProducers bool
 	// formerNodes have lost their ranges, the latest first. A quarantined rack may be the only one that reaches an owner.
 	formerNodes    []Node
 	nextNodeIndex  uint64 // Where the search for a forwarder starts, modulo the number of nodes.
@@ -175,6 +179,9 @@ func (s *Selector) SetAggregators(addresses []string) {
 	}
 }
 
+// SetManyProducers says whether the client is one of many producers without aggregators. Races then start later, and try fewer forwarders.
+func (s *Selector) SetManyProducers(hasManyProducers bool) { s.hasManyProducers = hasManyProducers }
+
 // SetAggregatorBypass makes the direct path the default one for owner, or ends that. It returns to the default path, and causes no event.
 func (s *Selector) SetAggregatorBypass(owner string, bypassesAggregators bool) {
 	if p := s.getPath(owner); p != nil {
@@ -214,6 +221,9 @@ func (s *Selector) RecordLatency(latency time.Duration) {
 
 // GetLateLatency returns the wait for a response after which the driver calls ReportLate.
 func (s *Selector) GetLateLatency() time.Duration {
+	if s.hasManyProducers {
+		return max(minSharedLateLatency, lateFactor*s.typicalLatency)
+	}
 	return max(minLateLatency, lateFactor*s.typicalLatency)
 }
 
@@ -308,6 +318,12 @@ func (s *Selector) Tick(now time.Time) {
 			s.advanceRace(now, p)
 		}
 	}
+}
+
+// IsAwaited reports whether the outcome of probe can still select a path. The driver need not send any other probe.
+func (s *Selector) IsAwaited(probe *Probe) bool {
+	p := s.pathsByOwner[probe.Owner]
+	return p != nil && (probe == p.recovery.probe || (p.race != nil && p.race.isAwaited(probe)))
 }
 
 // HandleProbeResult processes the outcome of a probe.

@@ -265,3 +265,14 @@ func TestFailedTrialDoesNotReturnToABrokenPath(t *testing.T) {
 	f.ReportSaturated(f.now, owner, 1000)
 	require.Equal(t, forwarder, f.GetForwarder(owner))
 }
+
+func TestAlternativesAreNotAwaitedOnceTheCurrentPathHasAnswered(t *testing.T) {
+	f := newFixture(0, silent, silent)
+	f.advanceClock(5*TickInterval, true)
+	require.Greater(t, len(f.pending), 1)
+	for _, probe := range f.pending {
+		require.True(t, f.IsAwaited(probe))
+	}
+	f.HandleProbeResult(f.now, f.pending[0], true)
+	require.False(t, slices.ContainsFunc(f.pending, f.IsAwaited))
+}

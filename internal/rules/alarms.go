@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,6 +48,7 @@ type alarmRunner struct {
 type alarmProgress struct {
 	state, savedState alarmState
 	changed           intervalSet
+	flagged           *flaggedTimes
 	isRunning         bool
 }
 
@@ -55,14 +57,13 @@ func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 	defer writer.Close()
 	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances, e.needsPlan), outboxes: map[*Rule][]*outbox{}}
 	r.staleLog.Interval = staleAge
+	outboxes, err := e.openOutboxes(writer, r.outboxes)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range e.rules {
-		if rule := &e.rules[index]; rule.isAlarm() {
-			r.outboxes[rule] = listOutboxes(rule, e.connection, writer)
-			for _, started := range r.outboxes[rule] {
-				group.Go(func() error { return started.deliverEvents(ctx, e.state, e.logger) })
-			}
-		}
+	for _, started := range outboxes {
+		group.Go(func() error { return started.deliverEvents(ctx, e.state, e.logger) })
 	}
 	alarmGauge.Reset()
 	if len(instances) > 0 {
@@ -117,6 +118,8 @@ func (r *alarmRunner) loadStates(ctx context.Context) error {
 	now := time.Now().UnixNano()
 	for index, alarm := range r.instances {
 		progress := &r.progress[index]
+		progress.flagged = cmp.Or(r.state.flagged[alarm.output.ID], new(flaggedTimes))
+		r.state.flagged[alarm.output.ID] = progress.flagged
 		if err := r.state.loadRecord(alarm.output.ID.String(), &progress.savedState); err != nil {
 			return err
 		}
@@ -257,8 +260,13 @@ func (r *alarmRunner) evaluateGroup(ctx context.Context, jobs []job) error {
 			r.reportFailure(ctx, "an alarm has no samples", err)
 		}
 		var transitions []transition
-		samples = selectPoints(samples, current.checkStatusWords(samples.Times))
-		states[offset], transitions = r.progress[current.index].state.applySamples(alarm.rule, samples, current.listFlaggedTimes())
+		progress := &r.progress[current.index]
+		samples = selectPoints(samples, current.checkStatusWords(samples.Times, *progress.flagged))
+		for _, id := range alarm.statusIDs {
+			relevantStart := max(progress.state.SampleTime-int64(lookback), current.interval.Start-2*int64(maxClockOffset))
+			progress.flagged.addWords(current.getPoints(id, current.interval), relevantStart)
+		}
+		states[offset], transitions = progress.state.applySamples(alarm.rule, samples, current.listFlaggedTimes())
 		for _, change := range transitions {
 			records[alarm.output.ID.String()] = states[offset]
 			for _, target := range r.outboxes[alarm.rule] {
@@ -299,7 +307,7 @@ func (j *job) listFlaggedTimes() (times []int64) {
 	for _, id := range j.instance.statusIDs {
 		words := j.getPoints(id, j.interval)
 		for index, word := range words.Values {
-			if word != 0 && series.IsFlagged(word, series.BadStatusMask) {
+			if isFlaggedWord(word) {
 				times = append(times, words.Times[index])
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,8 @@ import (
 )
 
 const (
+	storeQueuePrefix   = "store/"
+	webhookQueuePrefix = "webhook/"
 	maxDeliveredEvents = 1000
 	webhookTimeout     = 10 * time.Second
 	minRetryDelay      = 100 * time.Millisecond
@@ -56,17 +59,42 @@ type outbox struct {
 	hasEvents task.Signal
 }
 
-// listOutboxes returns one for the streams of the alarms of rule, and one for its webhook, so that neither waits for the other.
-func listOutboxes(rule *Rule, connection *client.Client, writer *client.Writer) []*outbox {
-	outboxes := []*outbox{{"store/" + rule.Name, func(ctx context.Context, events []event) error {
-		return storeEvents(ctx, connection, writer, events)
-	}, task.NewSignal()}}
-	if rule.Webhook != "" {
-		outboxes = append(outboxes, &outbox{"webhook/" + rule.Name, func(ctx context.Context, events []event) error {
-			return postEvents(ctx, rule.Webhook, events)
-		}, task.NewSignal()})
+// openOutboxes returns those of the rules, which it adds to byRule, and those of former rules that still have events.
+// A rule has one for the streams of its alarms, and one for its webhook, so that neither waits for the other.
+func (e *Engine) openOutboxes(writer *client.Writer, byRule map[*Rule][]*outbox) (outboxes []*outbox, _ error) {
+	formerQueues, err := e.state.countEvents()
+	if err != nil {
+		return nil, err
 	}
-	return outboxes
+	openOutbox := func(queue string) *outbox {
+		delete(formerQueues, queue)
+		opened := &outbox{queue, func(ctx context.Context, events []event) error { return storeEvents(ctx, e.connection, writer, events) }, task.NewSignal()}
+		if address := e.state.webhooks[queue]; address != "" {
+			opened.deliver = func(ctx context.Context, events []event) error { return postEvents(ctx, address, events) }
+		}
+		outboxes = append(outboxes, opened)
+		return opened
+	}
+	for index := range e.rules {
+		rule := &e.rules[index]
+		if rule.isAlarm() {
+			byRule[rule] = append(byRule[rule], openOutbox(storeQueuePrefix+rule.Name))
+		}
+		if queue := webhookQueuePrefix + rule.Name; rule.Webhook != "" {
+			e.state.webhooks[queue] = rule.Webhook
+			byRule[rule] = append(byRule[rule], openOutbox(queue))
+		}
+	}
+	for queue, count := range formerQueues {
+		switch {
+		case count == 0:
+		case strings.HasPrefix(queue, storeQueuePrefix) || e.state.webhooks[queue] != "":
+			openOutbox(queue)
+		default:
+			e.logger.Error("alarms wait for a rule that is not in the file; add one with that name and a webhook to send them", "queue", queue, "count", count)
+		}
+	}
+	return outboxes, nil
 }
 
 // deliverEvents runs until ctx ends, or until the state fails.

@@ -383,7 +383,7 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 		r.reportFailure(ctx, "a derived stream has no samples", err)
 	}
 	now := time.Now().UnixNano()
-	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.checkStatusWords(expected.Times)
+	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.checkStatusWords(expected.Times, nil)
 	withheld = series.Interval{Start: series.EndOfTime, End: series.MinTime}
 	wordsStart := current.findExpiredEnd(current.instance.statusIDs)
 	for index, pointTime := range expected.Times {

@@ -56,8 +56,8 @@ func (j *job) evaluate(interval series.Interval) (series.Points, error) {
 	return slicePoints(points, interval), nil
 }
 
-// checkStatusWords reports for each of times, which are in order, whether every status stream has a word there that flags nothing.
-func (j *job) checkStatusWords(times []int64) []bool {
+// checkStatusWords reports for each of times, which are in order, whether every status stream has a word there that flags nothing, and is not in formerFlags.
+func (j *job) checkStatusWords(times []int64, formerFlags flaggedTimes) []bool {
 	i := j.instance
 	isConfirmed := slices.Repeat([]bool{true}, len(times))
 	for _, id := range i.statusIDs {
@@ -68,7 +68,7 @@ func (j *job) checkStatusWords(times []int64) []bool {
 				next++
 			}
 			isConfirmed[row] = isConfirmed[row] && next < len(words.Times) && words.Times[next] < paired.End &&
-				!series.IsFlagged(words.Values[next], series.BadStatusMask)
+				!isFlaggedWord(words.Values[next]) && !formerFlags.contains(words.Times[next])
 		}
 	}
 	return isConfirmed

@@ -1,9 +1,6 @@
 package rules
 
-import (
-	"github.com/prometheus/client_golang/prometheus"
-	"go.etcd.io/bbolt"
-)
+import "github.com/prometheus/client_golang/prometheus"
 
 const metricPrefix = "phasordb_rules_"
 
@@ -24,12 +21,8 @@ func ListMetrics(state *State) []prometheus.Collector {
 }
 
 func (s *State) collectQueueLengths(metrics chan<- prometheus.Metric) {
-	_ = s.database.View(func(transaction *bbolt.Tx) error { // It fails only after Close.
-		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
-			if string(name) != recordBucket {
-				metrics <- prometheus.MustNewConstMetric(undeliveredDescription, prometheus.GaugeValue, float64(bucket.Stats().KeyN), string(name))
-			}
-			return nil
-		})
-	})
+	counts, _ := s.countEvents() // It fails only after Close.
+	for queue, count := range counts {
+		metrics <- prometheus.MustNewConstMetric(undeliveredDescription, prometheus.GaugeValue, float64(count), queue)
+	}
 }

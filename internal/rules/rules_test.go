@@ -102,6 +102,28 @@ func TestAlarmState(t *testing.T) {
 	}
 }
 
+func TestFlaggedTimesEqualTheFlaggedWords(t *testing.T) {
+	const step = int64(maxFlaggedStep)
+	random := rand.New(rand.NewPCG(3, 4))
+	var words series.Points
+	var expected [400]bool
+	for index := range int64(len(expected)) {
+		if kind := random.IntN(4); kind > 0 { // The others have no word.
+			expected[index] = kind > 1
+			words.Times, words.Values = append(words.Times, index*step), append(words.Values, []float64{1: 0, 0x8000, 0x2000}[kind])
+		}
+	}
+	var flagged flaggedTimes
+	for _, start := range random.Perm(len(words.Times)) {
+		flagged.addWords(words.Slice(start, min(start+5, len(words.Times))), 0)
+	}
+	for index, isFlagged := range expected {
+		require.Equal(t, isFlagged, flagged.contains(int64(index)*step), "index=%d", index)
+	}
+	flagged.addWords(series.Points{}, int64(len(expected))*step)
+	require.Empty(t, flagged)
+}
+
 func TestIntervalSetCoversWhatWasAdded(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var set intervalSet

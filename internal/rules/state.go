@@ -32,8 +32,14 @@ const (
 	derivedKey = "derived"
 )
 
-// State is the durable state of the rules. docs/internals/formats/rules-state.md describes it. It is safe for concurrent use.
-type State struct{ database *bbolt.DB }
+// State is the durable state of the rules. docs/internals/formats/rules-state.md describes it. Its methods are safe for concurrent use.
+type State struct {
+	database *bbolt.DB
+	// These are only in memory, and outlast a new plan or a reload. Only runAlarms uses them.
+	// webhooks has the last address of each queue, which can contain a secret, and flagged is by the ID of an alarm's stream.
+	webhooks map[string]string
+	flagged  map[series.StreamID]*flaggedTimes
+}
 
 // OpenState opens or creates the state in directory, and locks it. It renames a damaged file and starts with an empty one, so that the alarms still run.
 func OpenState(directory string, logger *slog.Logger) (*State, error) {
@@ -57,7 +63,7 @@ func OpenState(directory string, logger *slog.Logger) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, version := &State{database}, stateVersion
+	s, version := &State{database, map[string]string{}, map[series.StreamID]*flaggedTimes{}}, stateVersion
 	if err = s.loadRecord(versionKey, &version); err == nil && version != stateVersion {
 		err = fmt.Errorf("%s has version %d, expected %d", database.Path(), version, stateVersion)
 	}
@@ -167,6 +173,19 @@ func putRecord(transaction *bbolt.Tx, bucketName string, key []byte, record any)
 		return err
 	}
 	return bucket.Put(key, slices.Concat(binary.BigEndian.AppendUint64(nil, computeChecksum([]byte(bucketName), key, value)), value))
+}
+
+// countEvents returns the length of each queue.
+func (s *State) countEvents() (map[string]int, error) {
+	counts := map[string]int{}
+	return counts, s.database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			if string(name) != recordBucket {
+				counts[string(name)] = bucket.Stats().KeyN
+			}
+			return nil
+		})
+	})
 }
 
 // peekEvents returns the oldest events of a queue, up to limit.

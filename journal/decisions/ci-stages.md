@@ -58,3 +58,25 @@ With sites, promotion and several stores, the stage of the cluster tests passed 
 reserved. It now reserves six, so 32 cores admit five. Reserving five would leave no slack: when other work raised the load average to 170, three subscribers missed their 30 s by up to 4.3 s.
 The stage also no longer waits for the unit tests with the race detector, whose last package ran alone for four minutes. No test, limit or load changed.
 On an otherwise almost idle host, that stage then took 1,087 s, and the whole run about 22 minutes. The goal of 20 is still missed.
+
+## Starting the cluster tests together
+
+The run grew to between 1,515 and 1,606 s, of which the cluster tests took 1,070 to 1,270. The first guess was that the longest tests lost the race for CPUs. Reading the tests showed a simpler cause.
+Go starts the parallel tests of a package only after its last sequential one, and a test that is not parallel waits for its parallel subtests. Five fault tests and four operations tests were sequential
+by accident, five of them because the S3 server set its credentials with `t.Setenv`. Each waited for CPUs behind all other packages, while about 150 tests could not start.
+
+| Change | Reason |
+| --- | --- |
+| Those nine tests are parallel | See above. The test of slow commits stays sequential, because its heartbeats pass through the test process |
+| The three rolling upgrades and the history of two stores do not queue behind their own package | They take up to 8 minutes, so they must not start last |
+| The old releases are built in an earlier step, with `-trimpath` and without cgo | They were compiled beside the fault tests, in a new directory each time, so Go's cache never had their packages |
+| The model checker runs without the race detector | It has one goroutine, and used CPUs that it had not reserved |
+
+Running the linters and the simulation beside the cluster tests with `chrt --idle` (197bd9a2) failed. The guest did preempt them, but it was now always busy, and its host withheld 30 to 54% of the time of every CPU.
+Two runs had load averages of 110 to 185, and several fault tests exceeded their time limits in each. Those steps again precede the cluster tests, whose reservations now leave a quarter of the CPUs free.
+
+Smaller reservations for the sequential packages were tried on 2 CPUs with the race detector:
+`securitytest`, `outputtest` and `localcluster` passed with 1.3 to 1.5 cores, but two tests of `gc` exceeded their time limits. The reservations are unchanged.
+
+`go test ./...` had grown to 358 s on 2 cores of a busy host, 130 of them in the simulation. It now runs 25 of the 100 seeds, and fewer scenarios. CI runs all of them with the tag `e2e`.
+The gain is not confirmed: the only later run shared its cores with other work, and had used 550 s of CPU time when it was stopped after 400 s.

@@ -44,3 +44,29 @@ Tests count these effects. Their separate gains under load were not measured.
 
 Other RPCs stay on HTTP/1. On a shared connection, a seal would wait behind a large response, or for TCP's retransmission backoff after a partition.
 Session resumption was not built: it keeps the key exchange, and its tickets are invalid after the restart that causes the most handshakes.
+
+## A thousand collectors with placement keys
+
+After a host was killed, `substations-1000-keys-host` kept using more CPU time until the end of the run. Counters in the generator showed why, at a fifth of the size:
+for 15 s after the takeover, it sent 120 to 250 probes a second through forwarders, and about 10 directly. That is the ratio of one race. The probes waited in the process's limiter,
+so each race saw its first probe unanswered and queued 15 more. Those were sent even after the race had ended.
+
+| Change | Reason |
+| --- | --- |
+| The limiter omits the probes of ended races | The queue can become empty |
+| If its owner advertises a request interval, a writer without an aggregator is late after 250 instead of 50 ms, and tries a second forwarder 500 ms later | A takeover ends before that, and the first write to a successor would itself start a race |
+| It replaces a source of its routes after a stall of 1 s instead of 300 ms | The replacement costs a handshake and the whole table, and can end the only working watch |
+| A broken watch is replaced after 250 to 500 ms while another source sends | A host has three times as many watches as sessions |
+| A route update skips the ranges of owners without a link | `BenchmarkLossOfASite`: 0.74 to 0.88 ms for each client, against 1.60 to 1.82 |
+
+The first four were measured only together. These are three alternating runs of 18 s on 32 cores, with TLS, and all were read back.
+
+| | Write stall, ms | p99 of the unaffected streams in the fault, ms | CPU seconds of the nodes |
+| --- | --- | --- | --- |
+| Before | 1,996; 901; 1,491 | 1,505; 336; 746 | 278; 245; 277 |
+| After | 822; 437; 311 | 297; 254; 168 | 195; 194; 192 |
+
+Such a collector now finds a forwarder about 200 ms later if only its own path fails.
+
+**The goals of 150 ms, and of 1.5 times the normal p99 of 40 ms, are missed.** Without a fault, the servers use 14.7 of the 32 cores and the generator 9, and the hypervisor withheld up to 2.
+The routes took 76 to 198 ms, and each update goes to 3,000 watches. At a fifth of the size, the rebalancing after the host's return sent 2,400 updates a second, and raised the longest write from 40 to 145 ms.

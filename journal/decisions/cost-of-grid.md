@@ -64,7 +64,7 @@ These are single runs on 32 cores, on the disk and read back. The earlier figure
 | `fleet-keys --duration 25s`: M points for each CPU second | 0.81 | 0.81 |
 | `fleet --duration 25s`: the same; write p99 in ms | 0.46; 42 | 0.50; 19 |
 
-The nodes of `substations-1000-keys-host` use much more CPU time from the kill on, which was not profiled.
+The nodes of `substations-1000-keys-host` used much more CPU time from the kill on, which was [a queue of probes](connection-storms.md#a-thousand-collectors-with-placement-keys).
 
 In three alternating runs of 7 s, `peer` stored 10.0, 11.3 and 11.6 M points for each CPU second, against 9.2, 9.6 and 10.5 in release 0.4.0. A point took 1.83 to 1.85 bytes, against 1.79 to 1.80.
 
@@ -77,7 +77,29 @@ In three alternating runs of 7 s, `peer` stored 10.0, 11.3 and 11.6 M points for
 | Flushes ignore congestion from 60% instead of 80% of the quota | Longest writes of 473 and 2,328 ms, against 630 and 995. An eighth of `grid`, shared |
 | The client packs float32 values without conversion instructions | 6.5 instead of 7.5 ns for each point, which is 0.1 cores |
 
-## The next bottleneck
+## The reserve for rewrites
 
-When the CPUs are saturated, flushes fall behind until the journal refuses writes. The log then empties only after the last node has flushed, so all nodes stay in step, and the rate alternates
-between 40 and 135 M points/s. Reserving space only for the rewrites that can run at once, instead of a file for every record, would double the flush period at the same quota.
+A record without a segment file counted twice in the directory. The quota now reserves an eighth, or one segment of each journal, which suffices to empty the oldest file of the log.
+A rewrite that does not fit waits, and its segment is read from the log. The disk still reserves a file for every record, because a full disk has no slack.
+
+The wrong guess was that this doubles the flush period. The log holds about 2.5 times the unreleased bytes, because each of its files waits for the slowest journal, so the future files were under a third of the sum.
+These options were calculated, and only the chosen one was built.
+
+| Nodes flush at | Log at that time, of the quota | Space left for writes, of the quota |
+| --- | --- | --- |
+| Half, with a file for each record (before) | 0.33 | 0.23 |
+| Half of the directory without the reserve | 0.41 | 0.41 |
+| 60% of it (chosen) | 0.49 | 0.33 |
+| Two thirds | 0.55 | 0.27, and less than before once a takeover has rewritten half of the journals |
+
+All of `grid` ran for 40 s on 32 cores with its data on `tmpfs`, three times alternately, and was stopped before its read-back. The hypervisor withheld 4 to 5 cores in the first pair.
+
+| | Largest directory, MiB | Cores of the servers | Longest write, s |
+| --- | --- | --- | --- |
+| Before | 3,334; 3,090; 2,545 | 19.6 at 40 M points/s; 23.9; 23.2 | 40; 11.3; 5.6 |
+| After | 4,552; 4,635; 4,530 | 20.1 at 72 M points/s; 23.4; 22.2 | 17; 8.5; 5.5 |
+
+**The gain in CPU time is within the noise.** Each run kept up until the first flushes, which then [began together and ended too late](flush-queue.md#rounds-that-end-too-late).
+A period above 45 s is no gain at all, because each replica then rewrites the older segments at about 30 ns for each point.
+
+Allocating the leaves of a flushed node once saves 19% of the allocations of `BenchmarkIngest/wide`, and 7% of their bytes. Its time was within the noise.

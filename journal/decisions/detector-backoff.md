@@ -45,6 +45,15 @@ In 0.4.0, the fifth host exceeded the seal budget, and waited for the replicas' 
 G has one cost that F lacks: two hosts that fail together soon after an earlier fault wait 300 ms longer.
 `TestScenarioSuccessiveFaults` has these cases.
 
+## A silent rack
+
+G's cost also hit every rack that failed within 2 s of another takeover. Its hosts now add no shared lag while all of its owners, and no others, are overdue.
+In the simulated episode 0 of seed 4408, the rack was sealed after 410 ms of silence before, and none of its nodes reached 230 ms afterwards.
+
+With pauses of up to 1 s, the seeds 1 to 20 of `TestScenarioSaturationCausesFewSeals` have 6 to 13 seals, the same with and without this rule.
+Before the [faster takeovers](site-loss-timeline.md#64-nodes) they had 6 to 13 too, with a mean of 9.8 against 10.0. One of the 20 exceeds the test's limit of 12 in each version.
+One further task for each seal, which only changed the order of the tasks, gave 7 to 14 and failed seed 1.
+
 ## Cost
 
 Fewer seals mean longer waits for the nodes that stay. With pauses of up to 3 s, G has less than half the seals of the budget, but its worst stall is 8.7 s instead of 2.4 s.

@@ -40,3 +40,5 @@ The alignment is limited to 50 ms, so that the polls of a thousand nodes do not 
 The wrong guess was that the nodes' switches would halve. A node still has about 500 a second. The three responses to a heartbeat wake it separately, and
 the runtime's monitor thread polls for up to a millisecond after each timer of the runtime and each system call of a tunnel. Running the loop probes and their tunnels on the event loop might
 save 0.2 cores. It was not built, because a probe would then no longer take the way of a forwarded write.
+
+Rarer heartbeats of idle nodes were not built either. A replica would have to know which interval a node uses, and the first write after a pause would wait for the longer timeout.

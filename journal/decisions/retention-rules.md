@@ -53,6 +53,26 @@ The dry run had predicted the deletion of 158 MB and 16 MB of statistics. Small 
 Two choices keep the collector from copying data. A step covers an hour of all streams, and not a day of one, so that an old object is sparse for less than a flush interval.
 Rollups have their own objects, because the left edge of the points, which the next step replaces, would otherwise stay as garbage for years.
 
+## Expiry of a fleet
+
+Four nodes, three replicas, three coordinators and SeaweedFS shared four cores of a host with a load average of 50 to 90. There were 256 ranges, and each stream had 2 s at 120 Hz.
+A device had 20 streams, and one in 100 had flags. The rule kept windows of 1 s. Each row is one run, and the requests are those to the object store.
+
+| Streams | Dry run | Expiry | CPU time of the nodes | Requests | Memory of a node |
+| --- | --- | --- | --- | --- | --- |
+| 8,000 | 0.4 s, from the cache | 2.3 s | 2.6 s | About 100 | 143 MiB |
+| 80,000 | 97 s, with 192,291 requests | 13 s | 21 s | 2,678 | 331 MiB |
+| 80,000, with shared requests in the dry run | 1.0 s, with 370 requests | 16 s | 16 s | 3,905 | 276 MiB |
+| 800,000, likewise | 24 s, with 10,395 requests | **Stopped after 9 minutes, with 15% left** | Not separated | Over 220,000 | 1.2 GiB |
+
+The windows of 800 streams were right afterwards in the last three runs, and those of all streams in the first.
+The 80,000 streams are 20,000 for each node, against 12,500 when 64 nodes have 800,000. An hour of each stream would add the 32 ns of each point.
+
+In the last run, the starved nodes were sealed 22 times, as in S18, and a moved range waits for the next pass of its new owner, up to a flush interval later.
+Its requests grew from one for 20 streams to over one for each. We suspect that the nodes of a step leave the cache between its plan and its commit, but did not confirm that.
+
+The shared traversal does not cover rollups. Windows of all 8,000 streams took about 2,800 requests and 14 s before the expiry, and 15,600 and 98 s after it. That was not changed.
+
 ## Wrong guesses
 
 - The first block stored the times of its rollups as an ordinary column. A repair searches bytes for anything that decodes as a leaf, and would have saved that column as points. All columns now have times from -2^63.

@@ -49,3 +49,15 @@ By default, a `Writer` buffers and retries, and release 0.4.0 documents that. A 
 With `FailWhenFull`, which the HTTP API uses, a write now fails at once if a node that still acknowledges would need 15 s for the backlog. In a model at two and five times the capacity, no accepted write waits for 30 s, and the node stays busy.
 
 The loss of one of 64 nodes also reduced the number of aggregators from four to three, which moved a quarter of all sessions during the takeover. That number now falls only in steps of two.
+
+## Smaller runs that were read back
+
+On 5 CPUs of a busy host, with the data in memory, each ran once for 30 s. A backfill waited for up to 21 s, which the progress lines of the generator include and the stall does not.
+
+| Scale | Live M points/s | Worst live write, ms | Median, ms | Background M points/s | Healthy nodes sealed |
+| --- | --- | --- | --- | --- | --- |
+| 0.0625 | 0.47 | 412 | 56 | 16.9 | 0 |
+| 0.15 | 1.14 | 751 | 92 | 4.6 | 1 |
+
+Shedding cannot help once the fixed costs fill the processors. With 70 collectors and the whole cluster on one core, one run passed with a stall of 5.6 s. Two more, at a load average of up to 175 on that host,
+made almost no progress for minutes. In one of them and a larger one, the servers took 88% of their core for heartbeats, polls and connections, and the generator spent over a quarter of the rest on dials. That remains S19.

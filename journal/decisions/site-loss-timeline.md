@@ -49,11 +49,46 @@ The changes were measured together, except where a row has figures.
 - **Keeping the leader out of the site with the ranges.** The election now ends before the seals do, so it would gain little, and the loss of a rack needs a fast election anyway.
 - **A shorter limit on silence.** A pause is detected after 120 ms, and its takeover needs 35 ms more. A limit that follows the recent pauses would seal a healthy node at the first one after a calm period.
 
+## 64 nodes
+
+The least time is about 400 ms: detection 160, the seal and its tail 80, the commit 40 to 60, the routes and new connections 40, and the backlog 50.
+One traced run on the 32-core host stalled for 990 ms, without an election. Another ran `grid-sites` on separate machines.
+
+| Step | First, median and last, ms after the first stalled write | Cause of the excess |
+| --- | --- | --- |
+| Decision | 133, 144, 178 | |
+| Sealed | 249, 314, 568 | Handshakes, the decoding of 32 open segments, and marks |
+| Plans | 371, 505, 614 | Each took up to 70 ms, and its encoding 20 more |
+| Routes | 520, 623, 647 | |
+| Resent writes journaled | 576, 705, 891 | Each duplicate waited for a commit |
+| Acknowledged | 643, 778, 990 | |
+
+| Cause | Change | Its own gain |
+| --- | --- | --- |
+| Each seal dialed each replica: 768 connections, with TLS two more round trips | Coordinators keep idle connections | In later traces the first replies took 53 ms, against 73. The hosts differed |
+| A replica decoded the open segments at the seal. Marks took 12 to 25 ms for one paused node | It decodes them while they grow, which is the same work | Not measured |
+| After 250 ms, a mark made every coordinator repeat a seal. On machines, each received 55 MB of tails | 20 ms more for each other running seal | Not measured |
+| Planning, encoding and applying 16,384 transfers allocated for each range | They share guards, records and slices | `BenchmarkSiteTakeover`, one run each on a busy host: 44, 56 and 21 ms became 21, 10 and 10 |
+| A leader in the witness delivered the event first, so a node read its roots there: 51 ms against 9 | A closer member reads too | Not measured |
+| A duplicate, and a new session, waited for the commits of all producers | The rest of the backlog is journaled at once | Not measured. Each wait was 7 ms in `fleet-crash`, and 70 ms between sites |
+| A site with 19 of a group's 29 nodes was its own median, and waited for the replicas' timeout of 500 ms | The other sites are the reference | A unit test seals it within 110 ms of overdue time |
+| Reads of marks shared 32 tokens with queries, which hold them during rewrites | They have their own | Not measured. It was found by reading the code |
+
+**The sum of these changes is unmeasured.** In the five later runs, old and new, the host withheld 23 to 43% of the processor time, and writes took from 0.5 s to several seconds before any fault.
+The only one that was read back stalled for 1,460 ms. It had nothing lost, and its 32 seals still took 130 to 490 ms.
+
+Letting one coordinator commit first was the earlier guess, and was not built. The failed transactions of the others delayed nothing that the trace shows.
+One HTTP/2 connection for the seals was rejected without a measurement: tails of many megabytes would share one congestion window.
+
 ## What remains
 
-With 64 nodes, the quorum check no longer costs anything, but the stall has hardly fallen. The seals of 32 journals end over 300 ms, so each coordinator still makes two plans.
-The first commit ends 300 ms after the election, against 100 ms with 8 nodes. All four coordinators send their own transaction for up to 16,384 ranges, and seals that
-take 250 ms add their marks. Letting the coordinator beside etcd's leader go first is the next step.
+- Every coordinator receives every tail from every replica. Dividing the journals among the coordinators would need their liveness, and plans that do not conflict.
+- With `grid` on machines, the backlog reached the nodes within a second of the routes, and then waited for replicas that rewrites had saturated.
+- The loss of a rack on machines stalled for 1.4 to 3.7 s in four cases, after its routes. In the worst, one replica sent 47 to 85 MB/s of replays to 40 nodes, and three nodes refused ranges, as they do after 3 s without marks.
+  At 2 MB/s for each connection, six responses of 1 MiB hold back a read of marks for 3 s. Marks therefore have their own connection now. That cause is inferred, and the gain was not measured.
+- In `fleet-crash`, the decision took 1 ms, the commit ended at 10, the marks at 23, and the last resent write at 42. A pause is detected after 127 ms, so a stall of 100 ms needs a shorter limit on silence.
+
+These figures precede the changes of the previous section.
 
 | Other faults, 64 nodes, one run each | Stall, ms | Longest terms |
 | --- | --- | --- |

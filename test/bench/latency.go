@@ -78,7 +78,8 @@ func buildTimeline(sorted []load.Sample) (timeline []TimelineBucket) {
 		bucket := selectDue(sorted, 0, float64(startMs+timelineBucketMs))
 		latencies := newDistribution(bucket, getLatency)
 		timeline = append(timeline, TimelineBucket{
-			AtMs: startMs, CallCount: len(bucket), P50Ms: latencies.getQuantile(0.5), P99Ms: latencies.getQuantile(0.99), MaxMs: latencies.getQuantile(1),
+			AtMs: startMs, CallCount: len(bucket), P50Ms: latencies.getQuantile(0.5), P90Ms: latencies.getQuantile(0.9),
+			P99Ms: latencies.getQuantile(0.99), MaxMs: latencies.getQuantile(1),
 			UnaffectedMaxMs: newDistribution(bucket, getUnaffectedLatency).findQuantile(1),
 		})
 		sorted = sorted[len(bucket):]

@@ -18,8 +18,8 @@ func TestTimelineHasExactQuantilesForEachBucket(t *testing.T) {
 	}
 	timeline[0].UnaffectedMaxMs = nil
 	for index, expected := range []TimelineBucket{
-		{AtMs: 0, CallCount: 100, P50Ms: 50, P99Ms: 99, MaxMs: 100},
-		{AtMs: 300, CallCount: 1, P50Ms: 900, P99Ms: 900, MaxMs: 900},
+		{AtMs: 0, CallCount: 100, P50Ms: 50, P90Ms: 90, P99Ms: 99, MaxMs: 100},
+		{AtMs: 300, CallCount: 1, P50Ms: 900, P90Ms: 900, P99Ms: 900, MaxMs: 900},
 	} {
 		if actual := timeline[index]; actual != expected {
 			t.Errorf("bucket %d is %+v, expected %+v", index, actual, expected)

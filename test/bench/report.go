@@ -159,6 +159,7 @@ type TimelineBucket struct {
 	AtMs            int      `json:"at_ms"`
 	CallCount       int      `json:"call_count"`
 	P50Ms           float64  `json:"p50_ms"`
+	P90Ms           float64  `json:"p90_ms"`
 	P99Ms           float64  `json:"p99_ms"`
 	MaxMs           float64  `json:"max_ms"`
 	UnaffectedMaxMs *float64 `json:"unaffected_max_ms"`

@@ -119,7 +119,7 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 		return nil, err
 	}
 	r.load = load.New(w, r.client, load.Options{
-		URL: r.url, GetClientOptions: r.getClientOptions, Prefix: prefix, Seed: options.Seed, Shard: options.Shard,
+		URL: r.url, GetClientOptions: r.getClientOptions, Prefix: prefix, Seed: options.Seed, Shard: options.Shard, Start: options.Start,
 	})
 	defer r.load.Close()
 	if r.prober, err = probe.Start(ctx, r.client, r.dialer, prefix); err != nil {

@@ -7,6 +7,7 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"flag"
 	"log"
 	"os"
 	"path/filepath"
@@ -36,11 +37,21 @@ func Main(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer locks.release()
-	MainParallel(m)
+	runTests(m)
 }
 
-// MainParallel runs tests that each call ReserveCPUs, and then deletes the binary that they built.
+// MainParallel runs tests that each call t.Parallel and ReserveCPUs. A test with parallel subtests must also
+// call t.Parallel, or no other test of the package runs until those have had their CPUs.
 func MainParallel(m *testing.M) {
+	// The reservations limit the tests. With the default, those that wait would block ReserveCPUsEarly.
+	if err := flag.Set("test.parallel", "1000"); err != nil {
+		log.Fatal(err)
+	}
+	runTests(m)
+}
+
+// runTests deletes the binary that the tests have built.
+func runTests(m *testing.M) {
 	directory, err := os.MkdirTemp("", "phasordb-binary-")
 	if err != nil {
 		log.Fatal(err)

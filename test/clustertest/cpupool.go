@@ -30,13 +30,15 @@ const cpuPollInterval = 50 * time.Millisecond
 type cpuPool struct {
 	directory string
 	size      int
-	// waiterMutex admits one waiter for each process, so a package with many tests does not starve the others.
-	waiterMutex sync.Mutex
 }
 
+// waiterMutex admits one waiter for each process, so a package with many tests does not starve the others.
+var waiterMutex sync.Mutex
+
+// A quarter of the CPUs stays free, because the host of a virtual machine can withhold that much.
 var machineCPUs = &cpuPool{
 	directory: filepath.Join(os.TempDir(), fmt.Sprintf("phasordb-test-cpus-%d-%d", os.Getuid(), runtime.GOMAXPROCS(0))),
-	size:      runtime.GOMAXPROCS(0),
+	size:      runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4,
 }
 
 // ReserveCPUs waits until the tests of all packages leave cpuCount CPUs free, and reserves them until
@@ -44,11 +46,18 @@ var machineCPUs = &cpuPool{
 // must not call it again, because that can deadlock.
 func ReserveCPUs(t *testing.T, cpuCount int) {
 	t.Helper()
-	startedAt := time.Now()
+	waiterMutex.Lock()
+	defer waiterMutex.Unlock()
+	ReserveCPUsEarly(t, cpuCount)
+}
+
+// ReserveCPUsEarly is ReserveCPUs for a test that takes minutes. It does not wait behind the other tests of its package.
+func ReserveCPUsEarly(t *testing.T, cpuCount int) {
+	t.Helper()
 	locks, err := reserveMachineCPUs(cpuCount)
 	require.NoError(t, err)
 	t.Cleanup(locks.release)
-	t.Logf("waited %.1f s for CPUs", time.Since(startedAt).Seconds())
+	t.Logf("reserved %d CPUs", len(locks))
 }
 
 func reserveMachineCPUs(cpuCount int) (fileLocks, error) {
@@ -60,8 +69,6 @@ func reserveMachineCPUs(cpuCount int) (fileLocks, error) {
 
 // reserve waits for count units, or for all of a smaller pool.
 func (p *cpuPool) reserve(count int) (locks fileLocks, _ error) {
-	p.waiterMutex.Lock()
-	defer p.waiterMutex.Unlock()
 	if err := os.MkdirAll(p.directory, 0o700); err != nil {
 		return nil, err
 	}

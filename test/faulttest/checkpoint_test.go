@@ -67,6 +67,7 @@ func (s *scenario) interruptSaver(storeProxy *proxy.S3, inject func(...string)) 
 }
 
 func TestChainOnS3(t *testing.T) {
+	t.Parallel()
 	for name, startServer := range map[string]func(testing.TB) string{"SeaweedFS": s3test.StartServer, "MinIO": s3test.StartMinIO} {
 		storeURL := startServer(t)
 		startWithProxy := func(t *testing.T, flushArgument string) (s *scenario, storeProxy *proxy.S3) {
@@ -143,6 +144,7 @@ func TestAbandonedFenceIsReported(t *testing.T) {
 
 func TestStoreWithoutConditionalPut(t *testing.T) {
 	const refusal = "does not support conditional writes"
+	t.Parallel()
 	storeURL := s3test.StartServer(t)
 	for name, fault := range map[string]proxy.RequestFault{
 		"ignored-condition": func(server http.Handler, response http.ResponseWriter, request *http.Request) {
@@ -158,6 +160,8 @@ func TestStoreWithoutConditionalPut(t *testing.T) {
 		},
 	} {
 		t.Run(name+"/first-start", func(t *testing.T) {
+			t.Parallel()
+			clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
 			storeProxy, proxyURL := proxy.StartS3(t, storeURL, t.Name())
 			storeProxy.SetFault(fault)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

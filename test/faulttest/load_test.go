@@ -74,31 +74,37 @@ func startWithoutClientDescriptors(t *testing.T) (*clustertest.Cluster, *transpo
 	return limited, dialer
 }
 
+// Each attempt has its own cluster, because the connections that an earlier one has opened need no further descriptors.
 func TestKnownIssueDeletionsAtDescriptorLimit(t *testing.T) {
-	const deletionCount = descriptorLimit / 8
 	t.Parallel()
+	expectedfailure.RequireIntermittentFailure(t, 12, func(int) (err error) {
+		t.Run("Attempt", func(t *testing.T) { err = deleteAtDescriptorLimit(t) })
+		return err
+	}, "a deletion failed")
+}
+
+func deleteAtDescriptorLimit(t *testing.T) error {
+	const deletionCount = descriptorLimit / 4
 	limited, dialer := startWithoutClientDescriptors(t)
 	url := limited.GetProcess("node-0").HTTPURL + "/v1/streams?stream=a&stream=b&stream=c&stream=d"
-	expectedfailure.RequireIntermittentFailure(t, 20, func(int) error {
-		deletions, ctx := errgroup.WithContext(t.Context())
-		for range deletionCount {
-			request, err := http.NewRequestWithContext(ctx, http.MethodDelete, url, nil)
-			require.NoError(t, err)
-			deletions.Go(func() error {
-				response, err := dialer.Do(request)
-				if err != nil {
-					return fmt.Errorf("a deletion failed: %w", err)
-				}
-				defer response.Body.Close()
-				if response.StatusCode == http.StatusServiceUnavailable {
-					return fmt.Errorf("a deletion failed: %s", response.Status)
-				}
-				assert.Equal(t, http.StatusOK, response.StatusCode)
-				return nil
-			})
-		}
-		return deletions.Wait()
-	}, "a deletion failed")
+	deletions, ctx := errgroup.WithContext(t.Context())
+	for range deletionCount {
+		request, err := http.NewRequestWithContext(ctx, http.MethodDelete, url, nil)
+		require.NoError(t, err)
+		deletions.Go(func() error {
+			response, err := dialer.Do(request)
+			if err != nil {
+				return fmt.Errorf("a deletion failed: %w", err)
+			}
+			defer response.Body.Close()
+			if response.StatusCode == http.StatusServiceUnavailable {
+				return fmt.Errorf("a deletion failed: %s", response.Status)
+			}
+			assert.Equal(t, http.StatusOK, response.StatusCode)
+			return nil
+		})
+	}
+	return deletions.Wait()
 }
 
 func TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {

@@ -116,6 +116,7 @@ func testSurvivorWithoutObjectStore(t *testing.T, storeURL string, selectsLast b
 }
 
 func TestTakeoverLosesNothingWhileTheObjectStoreFails(t *testing.T) {
+	t.Parallel()
 	storeURL := s3test.StartServer(t)
 	t.Run("down-for-first-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL, false) })
 	t.Run("down-for-last-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL, true) })

@@ -41,7 +41,7 @@ type executables struct{ server, client string }
 func runTool(t *testing.T, directory, program string, arguments ...string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), program, arguments...)
-	command.Dir = directory
+	command.Dir, command.Env = directory, append(os.Environ(), "CGO_ENABLED=0")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s: %s", command, output)
 	return strings.TrimSpace(string(output))
@@ -53,6 +53,7 @@ var (
 )
 
 // buildRelease builds only at the first call. It skips the test if the git history lacks the commit.
+// With -trimpath, Go's build cache serves the packages although directory differs in each run.
 func buildRelease(t *testing.T, released release) executables {
 	directory := filepath.Join(filepath.Dir(clustertest.Binary(t)), released.commit) // clustertest.Main deletes it.
 	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", released.commit+"^{commit}").Run(); err != nil {
@@ -69,12 +70,19 @@ func buildRelease(t *testing.T, released release) executables {
 	runTool(t, repository, "git", "archive", "--output", archivePath, released.commit)
 	runTool(t, directory, "tar", "-xf", archivePath)
 	versionFlag := "-ldflags=-X github.com/phasordb/phasordb/internal/cluster/buildinfo.releaseVersion=" + released.commit
-	runTool(t, directory, "go", "build", "-buildvcs=false", versionFlag, "-o", "bin/", "./cmd/phasordb", "./releasedclient")
+	runTool(t, directory, "go", "build", "-trimpath", "-buildvcs=false", versionFlag, "-o", "bin/", "./cmd/phasordb", "./releasedclient")
 	builtReleases[released] = executables{
 		server: filepath.Join(directory, "bin", "phasordb"),
 		client: filepath.Join(directory, "bin", "releasedclient"),
 	}
 	return builtReleases[released]
+}
+
+// This test is not parallel, so no cluster of this package runs beside the compiler.
+func TestReleasesBuild(t *testing.T) {
+	for _, released := range []release{firstRelease, secondRelease, thirdRelease, latestRelease} {
+		require.Contains(t, runTool(t, ".", buildRelease(t, released).server, "--help"), "coordinator")
+	}
 }
 
 // releasedClient is a running testdata/releasedclient.

@@ -58,6 +58,7 @@ func TestHistoryHoldsThroughAnObjectStoreOutageAnEtcdRollbackAndARestore(t *test
 }
 
 func TestRollbackOfEtcdUnderLoadWithTwoJournalGroups(t *testing.T) {
+	t.Parallel()
 	for name, savesCheckpoints := range map[string]bool{"with-checkpoints": true, "without-checkpoints": false} {
 		t.Run(name, func(t *testing.T) {
 			config := makeConfig(frequentFlushes)

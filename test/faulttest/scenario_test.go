@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -32,6 +33,13 @@ const (
 	frequentFlushes = "--flush-interval=1s"
 	noFlushes       = "--flush-interval=100h"
 )
+
+// longTests take several minutes with the race detector.
+var longTests = []string{
+	"TestRollingUpgradeRollbackAndFinalizationLoseNothing",
+	"TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion",
+	"TestRollingUpgradeOfAClusterThatWasNeverFinalized",
+}
 
 func TestMain(m *testing.M) { clustertest.MainParallel(m) }
 
@@ -66,7 +74,11 @@ func makeConfig(nodeArguments ...string) localcluster.Config {
 func startCluster(t *testing.T, config localcluster.Config) *scenario {
 	t.Helper()
 	t.Parallel()
-	clustertest.ReserveCPUs(t, clustertest.FullLoadCPUCount)
+	if slices.Contains(longTests, t.Name()) {
+		clustertest.ReserveCPUsEarly(t, clustertest.FullLoadCPUCount)
+	} else {
+		clustertest.ReserveCPUs(t, clustertest.FullLoadCPUCount)
+	}
 	s := &scenario{t: t, cluster: clustertest.Start(t, config), dialer: transport.NewDialer(nil, "")}
 	t.Cleanup(s.dialer.Close)
 	s.loadConfigStore()

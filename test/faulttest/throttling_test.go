@@ -35,10 +35,6 @@ func newThrottlingFault(throttledCount int) proxy.RequestFault {
 
 func TestTakeoverAndFlushCompleteWhileTheObjectStoreThrottles(t *testing.T) {
 	storeURL := s3test.StartServer(t)
-	t.Run("scenario", func(t *testing.T) { testThrottledTakeover(t, storeURL) }) // Only a subtest can be parallel.
-}
-
-func testThrottledTakeover(t *testing.T, storeURL string) {
 	config := makeConfig(noFlushes)
 	var storeProxy *proxy.S3
 	storeProxy, config.ObjectStoreURL = proxy.StartS3(t, storeURL, "throttled")

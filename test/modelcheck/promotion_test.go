@@ -227,7 +227,7 @@ func (m exclusionModel) expandSeal(seeded defect, included, replying uint8, visi
 	if seeded == sealAmongIncluded {
 		excludedCount = 0
 	}
-	if seal, err := protocol.DecideSealWithout(excludedCount, replies); err == nil {
+	if seal, err := protocol.DecideSeal(excludedCount, replies); err == nil {
 		m.sealed, m.end = replying, int8(seal.End)
 		visit(fmt.Sprintf("seal %06b", replying), m, m.check())
 	}

@@ -108,7 +108,7 @@ func (m quorumModel) dropsRecord(s quorumState) bool {
 	if index := slices.Index(replies, nil); index >= 0 && (m.defect == needsOneVoteLess || m.defect == ignoresAbsentMember) {
 		replies[index] = &pb.SealResponse{Abstains: m.defect == ignoresAbsentMember}
 	}
-	seal, err := protocol.DecideSeal(replies)
+	seal, err := protocol.DecideSeal(0, replies)
 	return err == nil && seal.End == 0
 }
 

@@ -175,6 +175,7 @@ func TestConfigStoreCompactsItsHistory(t *testing.T) {
 
 // The crashes interrupt rejoins and resumptions at random steps.
 func TestCoordinatorsRecoverFromOverlappingCrashes(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{3, 6} {
 		t.Run(fmt.Sprint(count, " members"), func(t *testing.T) {
 			crashCoordinators(t, startCluster(t, localcluster.Config{NodeCount: 1, CoordinatorCount: count}))

@@ -5,7 +5,6 @@ package operationstest
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,7 +25,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -246,6 +244,12 @@ func TestSitesThatWereBothPromotedAreNotMerged(t *testing.T) {
 
 // The first promotion ends while its only voter runs alone, and the second one continues without that member.
 func TestPromoteAgainWithoutThePromotedCoordinator(t *testing.T) {
+	t.Parallel()
+	t.Run("paused", func(t *testing.T) { checkRepeatedPromotion(t, false) })
+	t.Run("killed", func(t *testing.T) { checkRepeatedPromotion(t, true) })
+}
+
+func checkRepeatedPromotion(t *testing.T, killsPromoted bool) {
 	c := startCluster(t, localcluster.Config{CoordinatorCount: 6, NodeCount: 1, RangeCount: 8})
 	names := c.ListNames(localcluster.RoleCoordinator)
 	dialMember := func(name string) *clientv3.Client {
@@ -281,7 +285,18 @@ func TestPromoteAgainWithoutThePromotedCoordinator(t *testing.T) {
 	waitUntil(t, promoted+" accepts the repetition", func() bool { return survivors[0].Promote(t.Context(), request) == nil })
 	time.Sleep(time.Second)
 	putKey(t, dialMember(promoted), "/test/first", "repeated")
-	c.Apply(c.Kill, promoted)
+	readLastKey := func(name string, timeout time.Duration) (*clientv3.GetResponse, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return dialMember(name).Get(ctx, "/test/last")
+	}
+	_, err = readLastKey(promoted, time.Second)
+	require.Error(t, err, "the only voter has answered a read")
+	stopPromoted, startPromoted := c.Pause, c.Resume
+	if killsPromoted {
+		stopPromoted, startPromoted = c.Kill, c.Restart
+	}
+	c.Apply(stopPromoted, promoted)
 
 	c.Apply(c.Restart, others...)
 	waitUntil(t, "the second promotion succeeds", func() bool {
@@ -290,36 +305,19 @@ func TestPromoteAgainWithoutThePromotedCoordinator(t *testing.T) {
 	})
 	c.waitUntilHealthy(others...)
 	putKey(t, dialMember(others[1]), "/test/last", "committed")
+	require.NoError(t, store.Load(t.Context()))
+	require.Len(t, store.Snapshot().Promotions, 1, "the state must tell this history from that of the first promotion")
 
-	// A restarted member must join the second promotion, although the first one runs again.
-	c.Apply(c.Restart, promoted)
-	c.waitUntilHealthy(promoted)
+	// The first promoted member must join the second promotion, and so must one that restarts meanwhile.
+	c.Apply(startPromoted, promoted)
 	c.Apply(c.Kill, others[0])
 	c.Apply(c.Restart, others[0])
-	c.waitUntilHealthy(others[0])
-	checkLastKey := func(name string) error {
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-		defer cancel()
-		stored, err := dialMember(name).Get(ctx, "/test/last")
-		if err == nil && len(stored.Kvs) == 0 {
-			return fmt.Errorf("%s lacks the committed key", name)
-		}
-		return err
-	}
-	require.NoError(t, checkLastKey(others[0]))
-	t.Run("KnownIssueOutdatedVoterServes", func(t *testing.T) {
-		expectedfailure.RequireFailure(t, checkLastKey(promoted), "lacks the committed key")
-	})
-	waitUntil(t, "the status reports both promotions", func() bool {
-		output, _ := c.RunCommand(t.Context(), "status", "--json", "--url", c.URL())
-		return strings.Contains(output, "promoted_twice")
-	})
-
-	c.Apply(c.Kill, promoted)
-	c.Apply(c.Wipe, promoted)
-	c.Apply(c.Restart, promoted)
-	c.waitUntilHealthy(promoted)
-	c.waitForStatus(others[0], "six voters run", func(status *series.ClusterStatus) bool {
+	c.waitForStatus(others[1], "six voters run", func(status *series.ClusterStatus) bool {
 		return len(status.Voters) == 6 && !slices.ContainsFunc(status.Voters, func(voter series.VoterStatus) bool { return voter.State != series.VoterRunning })
 	})
+	for _, name := range []string{promoted, others[0]} {
+		stored, err := readLastKey(name, waitTimeout)
+		require.NoError(t, err)
+		require.Len(t, stored.Kvs, 1, name)
+	}
 }

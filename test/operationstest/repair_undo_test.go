@@ -54,6 +54,7 @@ func checkUndoOfUnflushedDeletion(t *testing.T, isListDamaged bool, expectedCoun
 
 // The undo restores none of the 900 replaced values. A dropped list does not show which of the 1,000 those are.
 func TestUndoAfterRepairRestoresNoReplacedValue(t *testing.T) {
+	t.Parallel()
 	t.Run("dropped write", func(t *testing.T) { checkUndoOfUnflushedDeletion(t, false, 100) })
 	t.Run("dropped list", func(t *testing.T) { checkUndoOfUnflushedDeletion(t, true, 0) })
 }

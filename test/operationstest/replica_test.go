@@ -58,6 +58,7 @@ func TestReplacingEveryRunningReplicaLosesNothing(t *testing.T) {
 }
 
 func TestReplacedReplicaThatStartsAgainIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, keepsData := range map[string]bool{"empty replacement": false, "copied directory": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, localcluster.Config{NodeCount: 2})

@@ -87,7 +87,7 @@ func TestGrowToSixAndShrink(t *testing.T) {
 
 	for _, name := range added {
 		c.requireCommand("remove", "--coordinator", name)
-		c.requireExit(name, "the etcd member stopped")
+		c.requireExit(name, "it has been removed")
 	}
 	c.Apply(c.Restart, added[0])
 	c.requireExit(added[0], "it has been removed")

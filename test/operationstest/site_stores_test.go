@@ -91,7 +91,8 @@ func (c *testCluster) waitForStores(expected ...cluster.StoreState) {
 func TestStoreInEachSite(t *testing.T) {
 	const synchronized, absent = cluster.StoreSynchronized, cluster.StoreAbsent
 	const streamCount = 32 // Their history exceeds --cache-size, so that queries read the stores.
-	clustertest.ReserveCPUs(t, clustertest.FullLoadCPUCount)
+	t.Parallel()
+	clustertest.ReserveCPUsEarly(t, clustertest.FullLoadCPUCount)
 	stores := []*siteStore{startSiteStore(t, s3test.StartServer(t)), startSiteStore(t, s3test.StartMinIO(t))}
 	// The cluster begins on the store with the higher name, which a new cluster would not choose.
 	c := &testCluster{t: t, Cluster: clustertest.Start(t, localcluster.Config{

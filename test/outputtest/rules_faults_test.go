@@ -19,6 +19,7 @@ import (
 
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest/testport"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (f *fixture) waitForValues(t *testing.T, name string, expected ...float64) {
@@ -165,4 +166,84 @@ func (f *fixture) testMissedAlarms(t *testing.T) {
 	f.writePoints(t, newStream("alarm/missed/status"), times, 0)
 	f.writePoints(t, input, times, 57)
 	hook.waitForEvents(t, "raised 58", "cleared 60", "raised 57")
+}
+
+func (f *fixture) testReplacedFiller(t *testing.T) {
+	input, status, hook := newStream("alarm/replaced::f"), newStream("alarm/replaced::status"), startWebhook(t)
+	f.writePoints(t, input, []int64{1}, 60)
+	f.writePoints(t, status, []int64{1}, 0)
+	rules := f.startCommand(t, "rules", writeFile(t, fmt.Sprintf("[[rule]]\nname = 'replaced'\nexpression = '%q'\nbelow = 59\nwebhook = %q\n", input.Name, hook.URL)))
+	rules.waitForLog(t, "evaluating alarms")
+	now := time.Now().UnixNano()
+	// The first event proves that the alarm has seen the flagged words, because they precede its sample in the same range.
+	f.writePoints(t, status, []int64{now, now + 1, now + 2}, 0, absentStatus, absentStatus)
+	f.writePoints(t, input, []int64{now, now + 1, now + 2}, 58, 100, 101)
+	hook.waitForEvents(t, "raised 58")
+	require.NoError(t, rules.Process.Signal(syscall.SIGHUP))
+	rules.waitForLog(t, "the file was reloaded")
+	f.writePoints(t, status, []int64{now + 1, now + 2, now + 3}, 0, 0, 0)
+	f.writePoints(t, input, []int64{now + 3}, 60)
+	hook.waitForEvents(t, "raised 58", "cleared 60")
+}
+
+func (f *fixture) testReplacedFillerAfterARestart(t *testing.T) {
+	input, status, hook := newStream("alarm/restarted::f"), newStream("alarm/restarted::status"), startWebhook(t)
+	f.writePoints(t, input, []int64{1}, 60)
+	f.writePoints(t, status, []int64{1}, 0)
+	path := writeFile(t, fmt.Sprintf("[[rule]]\nname = 'restarted'\nexpression = '%q'\nbelow = 59\nwebhook = %q\n", input.Name, hook.URL))
+	rules := f.startCommand(t, "rules", path)
+	rules.waitForLog(t, "evaluating alarms")
+	now := time.Now().UnixNano()
+	f.writePoints(t, status, []int64{now, now + 1}, 0, absentStatus)
+	f.writePoints(t, input, []int64{now, now + 1}, 58, 100)
+	hook.waitForEvents(t, "raised 58")
+	rules.terminate(t)
+	f.writePoints(t, status, []int64{now + 1, now + 2}, 0, 0)
+	f.writePoints(t, input, []int64{now + 2}, 60)
+	f.startCommand(t, "rules", path)
+	var err error
+	require.Eventually(t, func() bool {
+		events := hook.listEvents()
+		last := events[len(events)-1]
+		if last.State == "cleared" && last.Value != 60 {
+			err = fmt.Errorf("the filler %v has cleared the alarm", last.Value)
+		}
+		return last.State == "cleared"
+	}, waitTimeout, pollInterval)
+	expectedfailure.RequireFailure(t, err, "the filler 100 has cleared the alarm")
+}
+
+func (f *fixture) testRenamedRule(t *testing.T) {
+	input, hook := newStream("alarm/renamed/f"), startWebhook(t)
+	f.writePoints(t, input, []int64{1}, 60)
+	path := writeFile(t, "")
+	nameRule := func(name string) {
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "[[rule]]\nname = %q\nexpression = '%q'\nbelow = 59\nwebhook = %q\n", name, input.Name, hook.URL), 0o600))
+	}
+	nameRule("first")
+	rules := f.startCommand(t, "rules", path)
+	rules.waitForLog(t, "evaluating alarms")
+	hook.isFailing.Store(true)
+	f.writePoints(t, input, []int64{time.Now().UnixNano()}, 58)
+	f.waitForValues(t, "alarms/first", 1)
+
+	t.Log("a new process has no address for the former name")
+	rules.terminate(t)
+	nameRule("second")
+	rules = f.startCommand(t, "rules", path)
+	rules.waitForLog(t, "alarms wait for a rule that is not in the file")
+
+	t.Log("a reload keeps the address")
+	rules.waitForLog(t, "evaluating alarms")
+	f.writePoints(t, input, []int64{time.Now().UnixNano()}, 57)
+	f.waitForValues(t, "alarms/second", 1)
+	nameRule("third")
+	require.NoError(t, rules.Process.Signal(syscall.SIGHUP))
+	rules.waitForLog(t, "the file was reloaded")
+	hook.isFailing.Store(false)
+	hook.waitForEvents(t, "raised 57")
+
+	nameRule("first")
+	require.NoError(t, rules.Process.Signal(syscall.SIGHUP))
+	hook.waitForEvents(t, "raised 57", "raised 58")
 }

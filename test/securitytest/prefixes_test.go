@@ -203,7 +203,7 @@ func (c *securedCluster) testPrefixes(t *testing.T) {
 	c.admin.requireStatus(t, 200, "POST /v1/snapshots", `{"name": "origin"}`)
 	linked := series.Named("grid/sub7/pmu/linked")
 	linked.Tags = map[string]string{"status_stream": "grid/sub8/status"}
-	require.NoError(t, restricted.writePoint(ctx, linked, firstTime, 1))
+	require.NoError(t, c.admin.writePoint(ctx, linked, firstTime, 1))
 	c.writeStreams(t, ownStreams, ownDeleted)
 	expected, adminBefore := map[string]string{}, map[string]string{}
 	for pattern, run := range probes {
@@ -235,12 +235,29 @@ func (c *securedCluster) testPrefixes(t *testing.T) {
 			})
 		}
 	}
+	t.Run("StatusTags", func(t *testing.T) { checkStatusTags(t, restricted, linked) })
 	list, err := c.runCommand(t, secret, "snapshot", "list")
 	require.NoError(t, err)
 	require.Regexp(t, `(?m)^current .* - +- +-$`, list)
 	for _, target := range []string{"GET /v1/status", "GET /metrics", "POST /v1/snapshots", "POST /v1/conflicts/prefer", "GET /v1/audit"} {
 		restricted.requireStatus(t, 403, target, "")
 	}
+}
+
+// checkStatusTags requires that s cannot choose a hidden status stream. linked has one from an administrator.
+func checkStatusTags(t *testing.T, s *session, linked series.Stream) {
+	require.True(t, series.HasCode(s.writePoint(t.Context(), linked, firstTime, 1), series.CodeForbidden))
+	suffix := "@" + series.IDFromName("grid/sub8/status").String()
+	for tags, expected := range map[string]int{
+		`{"status_stream": "grid/sub8/status"}`: 403, `{"status_stream": "grid/sub7/alias` + suffix + `"}`: 403, `{"status_column": "alias` + suffix + `"}`: 403,
+		`{"status_stream": "none"}`: 200, `{"status_stream": "north::status"}`: 200, `{"status_column": "Status"}`: 200,
+	} {
+		s.requireStatus(t, 200, "POST /v1/write", `{"streams": [{"name": "grid/sub7/tagged", "times": [1], "values": [1]}]}`)
+		s.requireStatus(t, expected, "PATCH /v1/streams?stream=grid/sub7/tagged", `{"tags": `+tags+`}`)
+		s.requireStatus(t, expected, "POST /v1/write", `{"streams": [{"name": "grid/sub7/created", "tags": `+tags+`, "times": [1], "values": [1]}]}`)
+	}
+	s.requireStatus(t, 200, "PATCH /v1/streams?stream="+linked.Name, `{"tags": {"bay": "3"}}`)
+	s.requireStatus(t, 200, "DELETE /v1/streams?stream="+linked.Name, "")
 }
 
 // listForgedStreams returns the other streams, and their IDs under names within the prefixes.

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package simulation
 
 import (
@@ -9,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
@@ -170,6 +173,24 @@ func TestScenarioTwoStores(t *testing.T) {
 			c.Fail("a join destroys no intact copy", "objects are %v, expected %v", actual, expected)
 		}
 	})
+	runWithTwoStores(t, "unreadable objects block neither a join nor the garbage collector", func(c *Cluster, failing, _ *SiteStore) {
+		c.InterruptStore(failing, 3*time.Second, false, c.Hosts...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		failing.IsUnreadable = map[string]bool{}
+		for _, info := range listTreeObjects(failing) {
+			failing.IsUnreadable[info.Name] = true
+		}
+		c.WaitForStore(failing, cluster.StoreSynchronized)
+		c.Sleep(outage)
+		hints := failing.ListObjects(treewalk.HintPrefix)
+		c.requireWithin(reclamationTimeout, checkReclamation, func() string {
+			if hints = slices.DeleteFunc(hints, func(info objectstore.ObjectInfo) bool { return len(failing.ListObjects(info.Name)) == 0 }); len(hints) > 0 {
+				return fmt.Sprintf("the garbage collector has not consumed %v", hints)
+			}
+			return ""
+		})
+		failing.IsUnreadable = nil
+	})
 	runWithTwoStores(t, "a restore from a store that had left reports the loss", func(c *Cluster, failing, other *SiteStore) {
 		c.InterruptStore(failing, outage, false, listNodeHosts(c)...)
 		c.WaitForStore(failing, cluster.StoreAbsent)
@@ -206,6 +227,20 @@ func TestScenarioTwoStores(t *testing.T) {
 		if c.isCollectionSuspended {
 			c.Fail("the restore is complete", "it has accepted a loss")
 		}
+	})
+}
+
+// The second batch has 64 ranges, and so two concurrent walks. checkStores requires every object in the store that has joined.
+func TestScenarioJoinCopiesBatchesOfSeveralWalks(t *testing.T) {
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.WriteInterval = true, 96, 96, 2*time.Second
+	runScript(t, settings, func(c *Cluster) {
+		joining := c.SiteStores[1]
+		c.WaitForStore(joining, cluster.StoreSynchronized)
+		c.InterruptStore(joining, 5*time.Second, false, c.Hosts...)
+		c.WaitForStore(joining, cluster.StoreAbsent)
+		joining.Empty()
+		c.WaitForStore(joining, cluster.StoreSynchronized)
 	})
 }
 

@@ -27,8 +27,8 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of each test")
-	seedCount   = flag.Uint64("seeds", scaleForRaceDetector(defaultSeedCount), "the number of seeds of TestSeeds")
-	replayCount = flag.Uint64("replayed-seeds", scaleForRaceDetector(20), "the number of seeds that run twice")
+	seedCount   = flag.Uint64("seeds", scaleForRaceDetector(defaultSeedCount/seedCountDivisor), "the number of seeds of TestSeeds")
+	replayCount = flag.Uint64("replayed-seeds", scaleForRaceDetector(20/seedCountDivisor), "the number of seeds that run twice")
 	isTraced    = flag.Bool("print-trace", false, "print the faults, the changes of the config store and the servers' logs")
 )
 

@@ -17,7 +17,14 @@ func NewNetwork(dialer *transport.Dialer) Network { return dialerNetwork{dialer}
 
 type dialerNetwork struct{ dialer *transport.Dialer }
 
-var _ EventLoop = dialerNetwork{}
+var (
+	_ EventLoop      = dialerNetwork{}
+	_ ConnectionPool = dialerNetwork{}
+)
+
+func (dialerNetwork) OpenConnections(ctx context.Context, connectionCount int, call func(context.Context)) {
+	transport.OpenConnections(ctx, connectionCount, call)
+}
 
 func (dialerNetwork) AfterFunc(ctx context.Context, delay time.Duration, callback func()) task.Timer {
 	return transport.AfterFuncOnLoop(ctx, delay, callback)
@@ -32,13 +39,14 @@ func (n dialerNetwork) Replica(address string) Replica {
 		transport.NewClient(n.dialer, address, pbconnect.NewJournalServiceClient),
 		transport.NewClient(n.dialer, address, pbconnect.NewRestoreServiceClient),
 		transport.NewMultiplexedClient(n.dialer, address, pbconnect.NewJournalServiceClient),
+		transport.NewUrgentClient(n.dialer, address, pbconnect.NewJournalServiceClient),
 	}
 }
 
 func (n dialerNetwork) Node(address string) Node {
 	return remoteNode{
 		transport.NewClient(n.dialer, address, pbconnect.NewNodeServiceClient),
-		transport.NewClient(n.dialer, address, pbconnect.NewStorageServiceClient),
+		transport.NewFailFastClient(n.dialer, address, pbconnect.NewStorageServiceClient),
 	}
 }
 
@@ -76,9 +84,14 @@ type remoteReplica struct {
 	pbconnect.RestoreServiceClient
 	// multiplexed carries the hedged reads. A seal must not wait behind their responses.
 	multiplexed pbconnect.JournalServiceClient
+	// urgent carries the reads of marks, for which writes wait. A replay can queue seconds of responses in the socket of multiplexed.
+	urgent pbconnect.JournalServiceClient
 }
 
 func (r remoteReplica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, consume func(*pb.ReadSliceResponse) error) error {
+	if request.Filter.GetSelectsMarks() {
+		return transport.AdaptStream(r.urgent.ReadSlice)(ctx, request, consume)
+	}
 	return transport.AdaptStream(r.multiplexed.ReadSlice)(ctx, request, consume)
 }
 

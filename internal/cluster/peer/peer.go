@@ -35,6 +35,12 @@ type EventLoop interface {
 	HoldWrites(duration time.Duration, release func())
 }
 
+// ConnectionPool is implemented by a Network in which each running RPC has its own connection.
+type ConnectionPool interface {
+	// OpenConnections is transport.OpenConnections.
+	OpenConnections(ctx context.Context, connectionCount int, call func(context.Context))
+}
+
 // Replica has the RPCs of a journal replica. proto/ documents them.
 type Replica interface {
 	Seal(context.Context, *pb.SealRequest) (*pb.SealResponse, error)

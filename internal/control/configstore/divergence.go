@@ -114,10 +114,15 @@ func (p *memberPool) confirmIdentity(ctx context.Context, response *etcd.GetResp
 	expected := decodeIdentity(response.Header, response.Entries...)
 	var agreeingCount, opposingCount int
 	for range p.members {
-		switch _, vote := votes.Next(); {
-		case vote == nil:
-		case decodePromotions(vote.Entries).Compare(decodePromotions(response.Entries)) == lineage.Diverged:
+		_, vote := votes.Next()
+		if vote == nil {
+			continue
+		}
+		switch relation := decodePromotions(vote.Entries).Compare(decodePromotions(response.Entries)); {
+		case relation == lineage.Diverged:
 			return lineage.ErrPromotedTwice
+		case relation == lineage.Descendant && decodeIdentity(vote.Header, vote.Entries...) == expected:
+			return fmt.Errorf("%w: another endpoint has a later promotion", errDivergedMember)
 		case vote.ClusterID == response.ClusterID && decodeIdentity(vote.Header, vote.Entries...) == expected:
 			agreeingCount++
 		case len(vote.Entries) > 0:

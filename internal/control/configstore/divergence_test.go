@@ -96,6 +96,17 @@ func TestOneForeignEndpointIsIgnoredUntilItIsRepaired(t *testing.T) {
 	}
 }
 
+func TestStartingServerSkipsAnEndpointFromBeforeAPromotion(t *testing.T) {
+	runDivergenceTest(t, func(f *divergenceFixture) {
+		running := f.loadStore(f.original)
+		f.foreign.PutKey(clusterKey, encodeClusterConfig(running.Snapshot()))
+		assert.NoError(t, running.RecordPromotion(t.Context(), 7))
+		f.members[0].Close()
+		f.startMember(f.foreign, 0)
+		assert.Equal(t, []uint64{7}, f.loadStore(f.original).Snapshot().Promotions)
+	})
+}
+
 func TestRollbackOfAQuorumIsRefused(t *testing.T) {
 	for _, runningCount := range []int{2, 3} {
 		runDivergenceTest(t, func(f *divergenceFixture) {

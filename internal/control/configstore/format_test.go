@@ -86,7 +86,7 @@ func TestFinalizationContinuesTheHistory(t *testing.T) {
 	for index, s := range []testStore{server, lagging} {
 		s.update(cluster.SetRetention(time.Duration(index+1) * time.Hour))
 		require.True(t, s.Snapshot().Permits(cluster.FormatVersion2))
-		s.mirror.pollIdentity(t.Context(), s.pool.members[0])
+		s.mirror.pollIdentity(t.Context(), 0)
 		require.False(t, s.isReplaced())
 	}
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// rootReadHedgeDelay is how long a watch leaves a read of root keys to the member that began it. That member has just
 	// delivered the event first, so it is rarely at fault. All successors of a rack read at once, and earlier hedges tripled that load.
 	rootReadHedgeDelay = 150 * time.Millisecond
+	// A member that is minDistanceGain closer reads at once, because a leader in another site often delivers an event first.
+	minDistanceGain = 10 * time.Millisecond
 )
 
 // mirror feeds a publisher with one history of etcd. It watches every member, so a silent one delays nothing.
@@ -30,11 +33,17 @@ type mirror struct {
 	history   *history
 	snapshots *publisher
 
-	// roots is nil if the mirror watches the root keys too. The fields after it are then unused.
+	// roots is nil if the mirror watches the root keys too. runningFlushCount and rootRead are then unused.
 	roots             *rootReader
 	runningFlushCount atomic.Int32
-	// rootReadRevision is the revision of the latest read of root keys that a watch has begun.
-	rootReadRevision atomic.Int64
+
+	mutex sync.Mutex
+	// rootRead is the latest read of root keys that a watch has begun.
+	rootRead struct {
+		revision  int64
+		roundTrip time.Duration
+	}
+	roundTrips []cluster.RoundTripMeter // By member.
 }
 
 // start requires a successful reload. Its tasks end with ctx.
@@ -142,7 +151,7 @@ func (m *mirror) watchMember(ctx context.Context, index int) error {
 			}
 			isVerified = true
 		}
-		roots, err := m.readRootsForEvents(ctx, member, response.Events)
+		roots, err := m.readRootsForEvents(ctx, index, response.Events)
 		if err != nil {
 			return err
 		}
@@ -155,7 +164,7 @@ func (m *mirror) watchMember(ctx context.Context, index int) error {
 }
 
 // readRootsForEvents returns the root keys without which a limited mirror must not publish events.
-func (m *mirror) readRootsForEvents(ctx context.Context, member etcd.Member, events []*mvccpb.Event) ([]*mvccpb.KeyValue, error) {
+func (m *mirror) readRootsForEvents(ctx context.Context, index int, events []*mvccpb.Event) ([]*mvccpb.KeyValue, error) {
 	if m.roots == nil {
 		return nil, nil
 	}
@@ -165,8 +174,7 @@ func (m *mirror) readRootsForEvents(ctx context.Context, member etcd.Member, eve
 		return nil, nil
 	}
 	revision := getLastRevision(events)
-	previousRevision := m.rootReadRevision.Swap(revision)
-	if previousRevision >= revision {
+	if !m.beginRootRead(index, revision) {
 		hedgeContext, cancel := m.scheduler.WithTimeout(ctx, rootReadHedgeDelay)
 		defer cancel()
 		_, err := m.snapshots.waitUntil(hedgeContext, func(state *cluster.State) bool { return state.Revision >= revision })
@@ -174,7 +182,19 @@ func (m *mirror) readRootsForEvents(ctx context.Context, member etcd.Member, eve
 			return nil, nil
 		}
 	}
-	return m.roots.readRoots(ctx, member, journals, revision)
+	return m.roots.readRoots(ctx, m.pool.members[index], journals, revision)
+}
+
+// beginRootRead returns false if a member that is about as close as that at index already reads the root keys of revision.
+func (m *mirror) beginRootRead(index int, revision int64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	roundTrip := m.roundTrips[index].GetNormal()
+	if m.rootRead.revision >= revision && m.rootRead.roundTrip < roundTrip+minDistanceGain {
+		return false
+	}
+	m.rootRead.revision, m.rootRead.roundTrip = revision, roundTrip
+	return true
 }
 
 // verifyHistory returns an error unless events, which are the first new ones of a watch, continue the mirror's history.
@@ -231,21 +251,30 @@ func (m *mirror) confirmDivergences(ctx context.Context) {
 
 // pollMember marks a member that does not continue the history. The next poll repeats a failed read.
 func (m *mirror) pollMember(ctx context.Context, index int) {
-	member := m.pool.members[index]
-	if m.pollIdentity(ctx, member) || m.pollHistorySamples(ctx, member) {
+	if m.pollIdentity(ctx, index) || m.pollHistorySamples(ctx, m.pool.members[index]) {
 		m.pool.markDiverged(index)
 	}
 }
 
-// pollIdentity reports whether member has another identity than the history, or a lower revision.
-func (m *mirror) pollIdentity(ctx context.Context, member etcd.Member) (hasDiverged bool) {
+// pollIdentity reports whether the member at index has another identity than the history, or a lower revision.
+func (m *mirror) pollIdentity(ctx context.Context, index int) (hasDiverged bool) {
 	knownRevision := m.snapshots.getCurrent().state.Revision
 	isContradictedBy := func(request etcd.GetRequest) bool {
-		response, err := m.readOnce(ctx, member, request)
+		startTime := m.scheduler.Now()
+		response, err := m.readOnce(ctx, m.pool.members[index], request)
+		if err == nil {
+			m.recordRoundTrip(index, startTime)
+		}
 		return err == nil && (response.Revision < knownRevision || !m.history.matchesIdentity(response))
 	}
 	// A linearizable read costs a round of Raft messages, but only it proves a divergence.
 	return isContradictedBy(etcd.GetRequest{Key: clusterKey, IsSerializable: true}) && isContradictedBy(etcd.GetRequest{Key: clusterKey})
+}
+
+func (m *mirror) recordRoundTrip(index int, startTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.roundTrips[index].Record(m.scheduler.Now(), m.scheduler.Since(startTime).Abs())
 }
 
 // pollHistorySamples reports whether member lacks the newest change that the mirror has applied.

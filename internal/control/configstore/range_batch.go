@@ -20,13 +20,24 @@ type rangeBatch struct {
 	isFlush bool
 	list    pb.RangeList
 	groups  map[string]*pb.RangeGroup // By their records.
+	// lastTransfers has the last transfer to each owner. The next one usually has the same record and guards.
+	lastTransfers map[cluster.JournalID]*listedStep
+}
+
+type listedStep struct {
+	cluster.Step
+	group *pb.RangeGroup
 }
 
 // batchRangeSteps returns a batch for each journal whose ranges change, and the steps that are in none.
 // A batch also has the steps on its journal. It omits the ranges that exceed the limits of a transaction,
 // which the caller decides again, because a second batch of that journal would conflict with the first.
 func batchRangeSteps(state *cluster.State, steps []cluster.Step) (batches []*batch, remaining []cluster.Step) {
-	remaining = slices.DeleteFunc(slices.Clone(steps), func(step cluster.Step) bool { return step.Range != nil })
+	for index := range steps {
+		if steps[index].Range == nil {
+			remaining = append(remaining, steps[index])
+		}
+	}
 	var ordered []*rangeBatch
 	bySource := map[cluster.JournalID]*rangeBatch{}
 	for _, step := range steps {
@@ -38,7 +49,7 @@ func batchRangeSteps(state *cluster.State, steps []cluster.Step) (batches []*bat
 		b := bySource[current.Owner]
 		if b == nil {
 			b = &rangeBatch{batch: newBatch(), source: current.Owner, first: step.Range, isFlush: isFlush,
-				groups: map[string]*pb.RangeGroup{}}
+				groups: map[string]*pb.RangeGroup{}, lastTransfers: map[cluster.JournalID]*listedStep{}}
 			bySource[current.Owner] = b
 			ordered = append(ordered, b)
 			remaining = b.addJournalSteps(state, remaining)
@@ -87,12 +98,23 @@ func (b *rangeBatch) requireNoCreationAfter(prefix string, revision int64) {
 }
 
 func (b *rangeBatch) addRange(step cluster.Step) {
-	b.addGuards(step)
-	encode := encodeTransfer
+	var group *pb.RangeGroup
 	if b.isFlush {
-		encode = encodeRoot
+		group = b.addRecord(step, encodeRoot(step.Range))
+	} else if last := b.lastTransfers[step.Range.Owner]; last != nil && last.isSameTransfer(step) {
+		group = last.group
+	} else {
+		group = b.addRecord(step, encodeTransfer(step.Range))
+		b.lastTransfers[step.Range.Owner] = &listedStep{step, group}
 	}
-	record := encode(step.Range)
+	group.Ranges = append(group.Ranges, step.Range.Index)
+	group.Epochs = append(group.Epochs, step.Range.Epoch)
+	b.valueBytes += maxListedRangeBytes
+}
+
+// addRecord adds the guards of step, and returns the group of its record.
+func (b *rangeBatch) addRecord(step cluster.Step, record string) *pb.RangeGroup {
+	b.addGuards(step)
 	group := b.groups[record]
 	if group == nil {
 		group = &pb.RangeGroup{Record: []byte(record)}
@@ -100,9 +122,18 @@ func (b *rangeBatch) addRange(step cluster.Step) {
 		b.list.Groups = append(b.list.Groups, group)
 		b.valueBytes += len(record)
 	}
-	group.Ranges = append(group.Ranges, step.Range.Index)
-	group.Epochs = append(group.Epochs, step.Range.Epoch)
-	b.valueBytes += maxListedRangeBytes
+	return group
+}
+
+// isSameTransfer reports whether next has the guards of s, and the same result of encodeTransfer.
+func (s *listedStep) isSameTransfer(next cluster.Step) bool {
+	isSameSlice := func(a, b cluster.Slice) bool {
+		a.Epoch, b.Epoch = s.Range.Epoch-a.Epoch, next.Range.Epoch-b.Epoch
+		return a == b
+	}
+	return slices.Equal(s.Guards, next.Guards) && slices.Equal(s.ReplicaGuards, next.ReplicaGuards) &&
+		s.SettingsGuard == next.SettingsGuard && s.StoresGuard == next.StoresGuard &&
+		s.Range.Owner == next.Range.Owner && s.Range.Unknown == next.Range.Unknown && slices.EqualFunc(s.Range.Pending, next.Range.Pending, isSameSlice)
 }
 
 // formatKey returns a key that is absent whenever the comparisons hold.

@@ -79,13 +79,21 @@ func visitRangeList(value []byte, rangeCount int, visit func(key cluster.RangeEp
 
 // applyTransfers orders keys by their creation, because a compaction rewrites them. So does applyRoots.
 func applyTransfers(state *cluster.State, entry *mvccpb.KeyValue) error {
+	var last struct { // Consecutive ranges with one record and epoch share their slices.
+		record  *cluster.Range
+		epoch   uint64
+		pending []cluster.Slice
+	}
 	return visitRangeList(entry.Value, len(state.Ranges), func(key cluster.RangeEpoch, record *cluster.Range) {
 		if state.Ranges[key.Range].Revision >= entry.CreateRevision {
 			return
 		}
+		if record != last.record || key.Epoch != last.epoch {
+			last.record, last.epoch, last.pending = record, key.Epoch, slices.Clip(subtractEpochs(key.Epoch, record.Pending))
+		}
 		next := *state.Ranges[key.Range]
 		next.Revision, next.Epoch, next.Owner = entry.CreateRevision, key.Epoch, record.Owner
-		next.Pending, next.Unknown = subtractEpochs(key.Epoch, record.Pending), record.Unknown
+		next.Pending, next.Unknown = last.pending, record.Unknown
 		state.Ranges[key.Range] = reconcileSlices(next)
 	})
 }

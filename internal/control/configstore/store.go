@@ -46,7 +46,7 @@ func Open(scheduler task.Scheduler, connect etcd.Connector) (*Store, error) {
 		snapshots: &publisher{scheduler: scheduler},
 	}
 	s.pool = newMemberPool(scheduler, members, s.history, s.getKnownRevision)
-	s.mirror = &mirror{scheduler: scheduler, pool: s.pool, history: s.history, snapshots: s.snapshots}
+	s.mirror = &mirror{scheduler: scheduler, pool: s.pool, history: s.history, snapshots: s.snapshots, roundTrips: make([]cluster.RoundTripMeter, len(members))}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }

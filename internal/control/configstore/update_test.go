@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"context"
 	"errors"
 	"net/url"
 	"slices"
@@ -193,7 +194,12 @@ func TestTransactionsOfARequestShareARevisionAndFailSeparately(t *testing.T) {
 	require.NoError(t, s.Commit(t.Context(), state, makeCreations(1, "competing")))
 	expectedRevision := s.Snapshot().Revision + 1
 	require.NoError(t, s.Commit(t.Context(), state, steps))
-	journals := s.Snapshot().Journals
+	// Commit returns earlier if a hedged duplicate, whose comparisons all fail, answers first.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	state, err := s.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= expectedRevision })
+	require.NoError(t, err)
+	journals := state.Journals
 	require.Equal(t, "competing", journals[3].Node)
 	require.Len(t, journals, 3+2*maxTransactionComparisons, "only the first transaction must fail")
 	for _, step := range steps[maxTransactionComparisons:] {

@@ -41,12 +41,28 @@ func (b *backoff) update(now time.Time, elapsed time.Duration, state *cluster.St
 		b.recoveredState = state
 	}
 	// The lag of a host that has not returned from its seal may be a real fault, which must not delay the next takeover.
-	isOpen := map[cluster.Location]bool{}
+	// The hosts of a silent rack have one fault too.
+	isIncluded, silentRack := map[cluster.Location]bool{}, findSilentRack(nodes)
 	for _, n := range nodes {
-		isOpen[n.domain] = true
+		isIncluded[n.domain] = silentRack == "" || n.journal.Location.GetRack() != silentRack
 	}
-	b.sharedLag = b.getSharedLag(func(host cluster.Location) bool { return isOpen[host] })
+	b.sharedLag = b.getSharedLag(func(host cluster.Location) bool { return isIncluded[host] })
 	b.takeoverCount = b.countTakeovers(now, state, nodes)
+}
+
+// findSilentRack returns a rack if all of its owners are overdue, and other owners exist and are not. Otherwise the result is empty.
+func findSilentRack(nodes []*node) cluster.Location {
+	isOverdue := func(n *node) bool { return n.overdue >= maxSilence/2 }
+	owners := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.rangeCount == 0 })
+	index := slices.IndexFunc(owners, isOverdue)
+	if index < 0 || !slices.ContainsFunc(owners, func(n *node) bool { return !isOverdue(n) }) {
+		return ""
+	}
+	rack := owners[index].journal.Location.GetRack()
+	if slices.ContainsFunc(owners, func(n *node) bool { return isOverdue(n) != (n.journal.Location.GetRack() == rack) }) {
+		return ""
+	}
+	return rack
 }
 
 // getDuration returns the backoff after takeoverCount takeovers.

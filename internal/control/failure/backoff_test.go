@@ -1,6 +1,7 @@
 package failure
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -82,6 +83,25 @@ func TestBackoff(t *testing.T) {
 		require.Empty(t, f.reportFailure(500*ms))
 		require.Equal(t, journalIDs{1}, f.reportFailure(minSharedSilence+f.getBackoff()))
 	})
+}
+
+func TestSilentRackWaitsForTheBackoffOnlyIfOtherHostsLag(t *testing.T) {
+	for otherLag, expected := range map[time.Duration]journalIDs{2 * ms: {1, 2, 3, 4}, minSharedLag: nil} {
+		f := newTestFleet(16)
+		f.State = f.State.Clone()
+		for id, journal := range f.State.Journals {
+			journal.Location = cluster.Location(fmt.Sprintf("rack%d/%s", (id-1)/4, journal.Location))
+		}
+		f.addQuarantine(16, time.Minute)
+		sealed, _ := f.observeFor(maxSilence+20*ms, func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
+			if lag.Journal <= 4 {
+				lag.Current, lag.Overdue = int64(elapsed), int64(elapsed)
+			} else if lag.Journal <= 7 {
+				lag.Current = int64(otherLag)
+			}
+		})
+		require.Equal(t, expected, sealed, "otherLag=%v", otherLag)
+	}
 }
 
 // newOverloadedFleet has had takeoverCount takeovers of two nodes each, and all nodes have sharedLag.

@@ -29,6 +29,8 @@ const (
 	silenceCostDivisor = 5
 	// Accumulated delay decays with this time constant, so that rare delays never add up to a takeover.
 	delayLifetime = 5 * time.Second
+	// With minReferenceHosts, one slow host does not decide the median.
+	minReferenceHosts = 3
 
 	// A host is busy if one of its nodes journals minBusyBytesPerSecond, and either
 	// toleranceFactor times the median, or the commits of most nodes have waited. Its
@@ -69,10 +71,41 @@ func (t *typicalLags) measurePaths(nodes []*node, paths ...path) {
 	}
 }
 
+// listReferenceNodes returns the nodes of g, without those of a site that has most of them if all of those are overdue.
+// They would be their own median, although the other sites show that the replicas are not at fault.
+func (g *group) listReferenceNodes() []*node {
+	nodeCounts, overdueCounts := map[cluster.Location]int{}, map[cluster.Location]int{}
+	for _, n := range g.nodes {
+		nodeCounts[n.site]++
+		if n.overdue >= maxSilence/2 {
+			overdueCounts[n.site]++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool {
+		nodeCount := nodeCounts[n.site]
+		return overdueCounts[n.site] == nodeCount && nodeCount >= cluster.Majority(len(g.nodes)) && nodeCount < len(g.nodes)
+	})
+}
+
+// selectOwners returns those of nodes that have ranges, or all if those are on too few hosts to be each other's reference.
+// A node without ranges commits nothing, so beside a returning site or a standby, every owner would look slow.
+func selectOwners(nodes []*node) []*node {
+	owners := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.rangeCount == 0 })
+	domains := map[cluster.Location]bool{}
+	for _, n := range owners {
+		domains[n.domain] = true
+	}
+	if len(domains) < minReferenceHosts {
+		return nodes
+	}
+	return owners
+}
+
 // getTypicalLags adds the paths to the replicas of g to lags, which has those that all nodes share.
 // The only node of a group would otherwise be its own reference for them.
-func (g *group) getTypicalLags(lags typicalLags) (peaks, present [pathCount]time.Duration) {
-	lags.measurePaths(g.nodes, replicaPath, commitPath)
+func (g *group) getTypicalLags(lags typicalLags, references []*node) (peaks, present [pathCount]time.Duration) {
+	lags.measurePaths(references, replicaPath)
+	lags.measurePaths(selectOwners(references), commitPath)
 	peaks, present = lags.peaks, lags.present
 	peaks[commitPath] = max(peaks[commitPath], g.replicaLagPeaks.getPeak())
 	present[commitPath] = max(present[commitPath], g.replicaLag)
@@ -81,7 +114,8 @@ func (g *group) getTypicalLags(lags typicalLags) (peaks, present [pathCount]time
 
 // compareGroup updates the verdicts of the nodes of g.
 func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.Duration) {
-	medians, present := g.getTypicalLags(clusterLags)
+	references := g.listReferenceNodes()
+	medians, present := g.getTypicalLags(clusterLags, references)
 	g.updateRecoveryAllowance(elapsed, max(present[replicaPath], present[commitPath]))
 	var margins [pathCount]time.Duration
 	for measured := range pathCount {
@@ -89,10 +123,10 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 	}
 	margins[configStorePath] = max(margins[configStorePath], toleranceFactor*d.commitLatency.getPeak())
 	// The rate of a slow node is below its load, so each takeover costs at least that of the median node.
-	cost := estimateTakeoverCost(getLowerMedian(g.nodes, func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
+	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
 	silenceLimit := maxSilence + (cost-takeoverCost)/silenceCostDivisor
-	maxOverdue := silenceLimit + toleranceFactor*getLowerMedian(g.nodes, func(n *node) time.Duration { return n.overdue })
-	typicalLag := getLowerMedian(g.nodes, func(n *node) time.Duration { return n.replicaPeak })
+	maxOverdue := silenceLimit + toleranceFactor*getLowerMedian(references, func(n *node) time.Duration { return n.overdue })
+	typicalLag := getLowerMedian(references, func(n *node) time.Duration { return n.replicaPeak })
 	isBusy := findBusyDomains(g.nodes, medians[commitPath] > baseTolerances[commitPath])
 	for _, n := range g.nodes {
 		n.medians = medians

@@ -171,6 +171,22 @@ func TestFailureOfSomethingSharedSealsNoNode(t *testing.T) {
 	}
 }
 
+func TestIdleNodesAreNoReferenceForCommits(t *testing.T) {
+	for slowCount, expected := range map[uint64]journalIDs{8: nil, 1: {1}} {
+		f := newTestFleet(16)
+		for index := range 8 {
+			f.transferRange(8+index, cluster.JournalID(index+1))
+		}
+		f.observeFor(5*time.Second, func(*pb.WriterLag, int, time.Duration) {})
+		sealed, _ := f.observeFor(5*time.Second, func(lag *pb.WriterLag, _ int, _ time.Duration) {
+			if lag.Journal <= slowCount {
+				lag.Health.CommitLag = int64(200 * ms)
+			}
+		})
+		require.Equal(t, expected, sealed, "slowCount=%d", slowCount)
+	}
+}
+
 func TestSlowHandoffBecomesASealUnlessTheConfigStoreIsSlow(t *testing.T) {
 	for isStoreSlow, expected := range map[bool]journalIDs{false: {1}, true: nil} {
 		f := newTestFleet(16)

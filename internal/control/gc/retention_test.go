@@ -25,6 +25,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // The devices have 120 frames a second in the first deviceSeconds of each of these hours before the test. The rules keep the points of the last.
@@ -251,7 +252,7 @@ func TestRetentionRules(t *testing.T) {
 		waitForPoints(17)
 		require.NoError(t, c.writeRun(ctx, []series.Stream{status}, series.Points{Times: []int64{old}, Values: []float64{0x8000}}))
 		_, err := c.client.Windows(ctx, magnitude.ID, series.Interval{Start: old, End: end}, time.Second)
-		require.ErrorContains(t, err, "status words were unknown")
+		require.ErrorContains(t, err, "status words have changed")
 
 		c.requireOutput("", "retention", "set", "--prefix", status.Name, "--raw", "1h", "--yes")
 		require.Eventually(t, func() bool {
@@ -313,5 +314,62 @@ func TestRuleAfterCorrections(t *testing.T) {
 	require.Equal(t, expected, readBodies(), "a late word that flags nothing")
 	write(status, []int64{nextHour}, 0x8000)
 	_, _, body := c.get("%s", queries[0])
-	require.Contains(t, body, "status words were unknown")
+	require.Contains(t, body, "status words have changed")
+}
+
+func TestStatusWordsAfterAnExpiry(t *testing.T) {
+	const flagged, movedFlag = 0x8000, "KnownIssueMovedFlag"
+	c, ctx, start := startCluster(t), t.Context(), time.Now().Add(-72*time.Hour).Truncate(time.Hour).UnixNano()
+	absent := math.NaN()
+	tests := map[string]struct {
+		values, words, lateWords []float64
+		expectedCount            uint64 // 0 stands for a refusal.
+	}{
+		"a flag in a gap":        {[]float64{1, 2, 3}, []float64{0, absent, 0}, []float64{absent, flagged}, 0},
+		"a flag replaces a word": {[]float64{1, 2, 3}, []float64{flagged, 0, 0}, []float64{absent, flagged}, 0},
+		"a word replaces a flag": {[]float64{1, 2, 3}, []float64{flagged, flagged, 0}, []float64{0}, 0},
+		"all words are flags":    {[]float64{1, 2, 3}, []float64{0, 0, 0}, []float64{flagged, flagged, flagged}, 0},
+		"a good word in a gap":   {[]float64{1, 2, 3}, []float64{flagged, absent, 0}, []float64{absent, 0}, 2},
+		"repeated words":         {[]float64{1, 2, 3}, []float64{flagged, 0, 0}, []float64{flagged, 0, 0}, 2},
+		"a flag without a value": {[]float64{1, absent, 3}, []float64{0, flagged, 0}, []float64{0}, 2},
+		movedFlag:                {[]float64{1, 2, 3}, []float64{flagged, 0, 0}, []float64{0, 0, flagged}, 0},
+	}
+	write := func(name string, values []float64) {
+		var points series.Points
+		for index, value := range values {
+			if !math.IsNaN(value) {
+				points.Times, points.Values = append(points.Times, start+int64(index)), append(points.Values, value)
+			}
+		}
+		require.NoError(t, c.writeRun(ctx, []series.Stream{series.Named(name)}, points))
+	}
+	for name, test := range tests {
+		write(name+"/status", test.words)
+		write(name+"/V", test.values)
+	}
+	c.requireOutput("", "retention", "set", "--prefix", "", "--raw", "1h", "--statistics", "1s:1y", "--yes")
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			id := series.IDFromName(name + "/V")
+			require.Eventually(t, func() bool {
+				points, err := c.client.Raw(ctx, id, series.AllTime)
+				return err == nil && len(points.Times) == 0
+			}, waitTimeout, 100*time.Millisecond)
+			write(name+"/status", test.lateWords)
+			windows, err := c.client.Windows(ctx, id, series.Interval{Start: start, End: start + int64(time.Hour)}, time.Minute)
+			if name == movedFlag {
+				if err == nil && windows[0].Max == 3 {
+					err = fmt.Errorf("the window includes the flagged sample: %+v", windows[0])
+				}
+				expectedfailure.RequireFailure(t, err, "includes the flagged sample")
+				return
+			}
+			if test.expectedCount == 0 {
+				require.ErrorContains(t, err, "status words have changed")
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, test.expectedCount, windows[0].Count)
+		})
+	}
 }

@@ -28,6 +28,9 @@ const (
 	minSlowReplay        = 3 * time.Second
 	slowReplayFactor     = 2
 	stalledReplayTimeout = 15 * time.Second
+	// Replays that are slow on over maxFailingHosts hosts wait for the replicas or the object store. A move adds the
+	// writes since the takeover to that work, so they get commonCauseFactor times as long.
+	commonCauseFactor = 8
 )
 
 // HealthMonitor finds the nodes that accept writes, but do not flush or replay
@@ -127,6 +130,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		Unhealthy: map[cluster.JournalID]bool{}, Unusable: map[cluster.JournalID]bool{},
 	}
 	blockers := findConfirmationBlockers(state, statuses)
+	timeoutFactor := m.getReplayTimeoutFactor(now, state)
 	for id, node := range m.nodes {
 		if updateSince(&node.blockingSince, blockers[id], now) > confirmationTimeout {
 			diagnosis.Blocking = append(diagnosis.Blocking, id)
@@ -159,7 +163,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		var moved []*cluster.Range
 		if isAtFault && failureTime >= replayFailureTimeout {
 			moved = node.pending
-		} else if node.isReplaySlow(now, m.replayingCount, evidence.failingCount > 0) {
+		} else if node.isReplaySlow(now, m.replayingCount, timeoutFactor, evidence.failingCount > 0) {
 			node.slowRevision = cmp.Or(node.slowRevision, node.revision)
 			moved = node.listMovable(statuses[id].GetAdvancingRanges())
 		} else {
@@ -260,7 +264,21 @@ func (m *HealthMonitor) trackRanges(now time.Time, state *cluster.State) {
 	}
 }
 
-func (n *nodeHealth) isReplaySlow(now time.Time, replayingCount int, isAnyFlushFailing bool) bool {
+// getReplayTimeoutFactor also counts the hosts whose replays will soon be slow, because their timeouts do not end together.
+func (m *HealthMonitor) getReplayTimeoutFactor(now time.Time, state *cluster.State) int {
+	slowHosts := map[cluster.Location]bool{}
+	for id, node := range m.nodes {
+		if node.isReplaySlow(now.Add(stalledReplayTimeout/2), m.replayingCount, 1, false) {
+			slowHosts[state.Journals[id].GetHost()] = true
+		}
+	}
+	if len(slowHosts) > maxFailingHosts {
+		return commonCauseFactor
+	}
+	return 1
+}
+
+func (n *nodeHealth) isReplaySlow(now time.Time, replayingCount, timeoutFactor int, isAnyFlushFailing bool) bool {
 	if len(n.pending) == 0 {
 		return false
 	}
@@ -269,6 +287,7 @@ func (n *nodeHealth) isReplaySlow(now time.Time, replayingCount int, isAnyFlushF
 	for _, r := range n.pending {
 		backoff = min(backoff, len(r.Pending))
 	}
+	backoff *= timeoutFactor
 	// The first peers to finish may have had the smallest shares.
 	if n.completedPeerCount >= replayingCount {
 		return now.Sub(n.replayingSince) > max(minSlowReplay, slowReplayFactor*n.peerReplayTime)*time.Duration(backoff)

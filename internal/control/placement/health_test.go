@@ -116,6 +116,22 @@ func TestStalledReplayIsMovedWithBackoff(t *testing.T) {
 	}
 }
 
+func TestReplaysThatStallOnManyHostsMoveLater(t *testing.T) {
+	for hostCount, timeout := range map[int]time.Duration{maxFailingHosts: stalledReplayTimeout, maxFailingHosts + 1: commonCauseFactor * stalledReplayTimeout} {
+		m := newTestMonitor()
+		m.state = makeState(10, 1)
+		for id := range m.state.Journals {
+			m.statuses[id] = &pb.NodeStatus{}
+		}
+		for index := range hostCount {
+			m.startReplay(index)
+		}
+		if diagnosis, elapsed := m.observeFor(time.Hour); len(diagnosis.SlowReplays) != hostCount || elapsed != timeout+observationInterval {
+			t.Errorf("%d of %d replays move after %v, expected all after %v", len(diagnosis.SlowReplays), hostCount, elapsed, timeout)
+		}
+	}
+}
+
 func TestReplayIsNotMovedAtTheEndOfAnOutage(t *testing.T) {
 	m := newTestMonitor()
 	m.startReplay(0)

@@ -121,7 +121,7 @@ func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cl
 	}
 	sortSuccessors(available, totalWeight/float64(max(targetCount, 1)))
 	slices.SortStableFunc(ranges, func(a, b *cluster.Range) int { return cmp.Compare(p.weights[b.Index], p.weights[a.Index]) })
-	var moves []cluster.Move
+	moves := slices.Grow([]cluster.Move(nil), len(ranges))
 	for _, r := range ranges {
 		if len(available) == 0 {
 			break
@@ -138,6 +138,7 @@ func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cl
 // spreadByOwner spreads the ranges of each former owner by themselves. Each pair of a former owner and a
 // successor costs a read of roots, and a new layout for the unacknowledged writes of every client.
 func (p *plan) spreadByOwner(ranges []*cluster.Range, targetCount, rangeLimit int) (moves []cluster.Move) {
+	moves = slices.Grow(moves, len(ranges))
 	byOwner := map[cluster.JournalID][]*cluster.Range{}
 	for _, r := range ranges {
 		byOwner[r.Owner] = append(byOwner[r.Owner], r)
@@ -239,14 +240,17 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 	plan := p.newPlan(state)
 	moves, remaining := plan.returnRestoredRanges(state, orphans, waited < limitDoublingInterval)
 	moves = append(moves, plan.spreadByOwner(remaining, targetCount, rangeLimit)...)
-	var steps []cluster.Step
+	steps, guards := slices.Grow([]cluster.Step(nil), len(moves)), map[cluster.JournalID][]*cluster.Journal{}
 	for _, move := range moves {
 		r := state.Ranges[move.Range]
 		var end uint64
 		if r.Owner != 0 {
 			end = state.Journals[r.Owner].End
 		}
-		steps = append(steps, cluster.Step{Guards: []*cluster.Journal{state.Journals[move.Target]}, Range: r.Transfer(move.Target, end)})
+		if guards[move.Target] == nil {
+			guards[move.Target] = []*cluster.Journal{state.Journals[move.Target]}
+		}
+		steps = append(steps, cluster.Step{Guards: guards[move.Target], Range: r.Transfer(move.Target, end)})
 	}
 	return steps
 }

@@ -23,9 +23,10 @@ const (
 	producerChangeTime = 3 * time.Minute
 	// A site without nodes counts as lost for removedSiteTime, and then as removed.
 	removedSiteTime = 10 * time.Minute
-	// The limits of entry and exit for the mean rate of the preferred nodes, in points a second.
-	standbyEntryRate = NodeCapacity / 2
-	standbyExitRate  = NodeCapacity * 3 / 4
+	// The limits of entry and exit for the mean rate of the preferred nodes, in points a second. Above them, a few milliseconds of
+	// each write do not pay for a takeover of twice the size when a preferred site is lost.
+	standbyEntryRate = NodeCapacity / 3
+	standbyExitRate  = NodeCapacity / 2
 	// The standby site may have maxStandbySize times the nodes of the mean preferred site.
 	maxStandbySize = 1.5
 )

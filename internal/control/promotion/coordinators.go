@@ -63,14 +63,18 @@ func PlanCoordinators(reports []*pb.CoordinatorReport) (*CoordinatorPlan, error)
 
 // CheckSingleLineage returns lineage.ErrPromotedTwice if two of reports come from different promotions.
 func CheckSingleLineage(reports []*pb.CoordinatorReport) error {
+	if _, isFound := findNewestLineage(reports); !isFound {
+		return lineage.ErrPromotedTwice
+	}
+	return nil
+}
+
+func findNewestLineage(reports []*pb.CoordinatorReport) (_ lineage.Promotions, isFound bool) {
 	var lists []lineage.Promotions
 	for _, report := range reports {
 		lists = append(lists, report.GetPromotions())
 	}
-	if _, isFound := lineage.FindNewest(lists); !isFound {
-		return lineage.ErrPromotedTwice
-	}
-	return nil
+	return lineage.FindNewest(lists)
 }
 
 // listVotersOfLargestCluster omits a disk from before a restore, whose log does not compare with the others.
@@ -122,7 +126,7 @@ func (p *promoter) planCoordinators(survivors []survivor) (*CoordinatorPlan, err
 	return plan, err
 }
 
-// promoteCoordinators gives the config store a quorum among survivors.
+// promoteCoordinators gives the config store a quorum among survivors, and updates their reports.
 func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor) error {
 	for _, next := range survivors {
 		if next.Report.Address == "" {
@@ -150,8 +154,8 @@ func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor
 	}
 	// Without an ID of its own, this history would be an ancestor of an interrupted promotion's, and its members would join that.
 	request.IsMinority = plan.IsMinority || firstPlan.HasFence
-	newest := slices.DeleteFunc(survivors, func(next survivor) bool { return next.Report != plan.Newest })
-	if err := p.runStep(ctx, "promote", newest, etcd.Coordinator.Promote, request, (*pb.CoordinatorReport).GetIsRunning); err != nil {
+	index := slices.IndexFunc(survivors, func(next survivor) bool { return next.Report == plan.Newest })
+	if err := p.runStep(ctx, "promote", survivors[index:index+1], etcd.Coordinator.Promote, request, (*pb.CoordinatorReport).GetIsRunning); err != nil {
 		return err
 	}
 	p.result.Coordinators, p.result.NewestCoordinator = listNames(plan.Survivors), plan.Newest.Name

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func makeMembership(members ...uint64) *pb.Membership {
@@ -53,6 +54,16 @@ func TestPlanCoordinators(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Member 3 rejoins as a learner, so the lost site has three of the five voters.
+func TestKnownIssueSiteIsLostDuringARejoin(t *testing.T) {
+	var survivors []*pb.CoordinatorReport
+	for member := uint64(1); member <= 3; member++ {
+		survivors = append(survivors, &pb.CoordinatorReport{Member: member, HasVoted: member < 3, Memberships: []*pb.Membership{makeMembership(1, 2, 4, 5, 6)}})
+	}
+	_, err := PlanCoordinators(survivors)
+	expectedfailure.RequireFailure(t, err, "2 of the 5 voters")
 }
 
 func TestPlanReplicas(t *testing.T) {

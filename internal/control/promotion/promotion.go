@@ -104,5 +104,12 @@ func (p *promoter) run(ctx context.Context) error {
 	}
 	ctx, cancel = p.Scheduler.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
+	// The other coordinators can be promoted too, even if no replica is absent. An interrupted run may not have recorded its ID.
+	promotions, _ := findNewestLineage(configstore.ListReports(survivors))
+	if len(promotions) > 0 && p.ConfigStore.Snapshot().Permits(cluster.FormatVersion5) {
+		if err := p.ConfigStore.RecordPromotion(ctx, promotions[len(promotions)-1]); err != nil {
+			return err
+		}
+	}
 	return p.promoteReplicas(ctx)
 }

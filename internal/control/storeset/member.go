@@ -25,6 +25,10 @@ const (
 // ErrOutdated means that a store lacks a checkpoint that it has received, as when it was emptied, reverted or unmounted.
 var ErrOutdated = errors.New("it lacks the last checkpoint")
 
+// ErrUnreadable means that a store fails to read one object while it answers other requests, as one can that has lost power without fsync.
+// It justifies a repair from another store. Unlike damage, it never shows that data is lost.
+var ErrUnreadable = errors.New("the object store works, but cannot read the object")
+
 // storeFailure is the error of a store that does not work. The exclusion of that store resolves it, unlike the refusal of a checkpoint.
 type storeFailure struct {
 	storeName string
@@ -160,6 +164,16 @@ func (m *Member) recordUpload(err error) error {
 func (m *Member) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	data, err := m.objects.ReadAt(ctx, name, offset, length)
 	return data, m.markFailure(ctx, err)
+}
+
+// ClassifyFailure adds ErrUnreadable to the error of a read, if that is a failure and the store answers another read.
+func (m *Member) ClassifyFailure(ctx context.Context, err error) error {
+	if _, isFailure := errors.AsType[storeFailure](err); isFailure {
+		if _, probeError := objectstore.HasObject(ctx, m, membershipPrefix+"none"); probeError == nil {
+			return fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+	}
+	return err
 }
 
 // List implements objectstore.Store.

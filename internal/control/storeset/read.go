@@ -77,7 +77,7 @@ func (s *Set) readObject(ctx context.Context, r *read) ([]byte, error) {
 		switch err := r.getOutcome(member); {
 		case err == nil:
 			member.latency.recordLoss(s.scheduler.Now())
-		case isRepairable && isDamage(err):
+		case isRepairable && needsRepair(err):
 			if err := s.scheduleRepair(ctx, member, source, r, data); err != nil {
 				return nil, err
 			}
@@ -88,6 +88,8 @@ func (s *Set) readObject(ctx context.Context, r *read) ([]byte, error) {
 
 // isDamage reports whether a store has answered, with another result than the requested bytes.
 func isDamage(err error) bool { return errors.Is(err, errDamaged) || objectstore.IsAnswer(err) }
+
+func needsRepair(err error) bool { return isDamage(err) || errors.Is(err, ErrUnreadable) }
 
 // orderByDistance returns the members for stores, beginning with the one to read from.
 func (s *Set) orderByDistance(ctx context.Context, stores []cluster.Store) (members []*Member) {
@@ -129,7 +131,7 @@ func (s *Set) readHedged(ctx context.Context, r *read, members []*Member) (sourc
 			if err == nil {
 				return member, data
 			}
-			if !isDamage(err) {
+			if !needsRepair(err) {
 				break
 			}
 		}
@@ -185,6 +187,8 @@ func (s *Set) readMember(ctx context.Context, r *read, member *Member) ([]byte, 
 	}
 	if isIntact := objectstore.GetCheck(ctx); err == nil && isIntact != nil && !isIntact(data) {
 		err = errDamaged
+	} else if r.isForCollector || getVerification(ctx) != nil {
+		err = member.ClassifyFailure(ctx, err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -201,6 +205,19 @@ func (r *read) getOutcome(member *Member) error {
 	return r.outcomes[member]
 }
 
+type garbageKey struct{}
+
+// WithGarbageReads returns a context for reads of listed objects, which can be garbage that one store has already deleted.
+// Such an object counts as missing although another store has an unreadable copy. One with UnreferencedPrefixes is never garbage.
+func WithGarbageReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, garbageKey{}, true)
+}
+
+// isMissingIn requires the mutex.
+func (r *read) isMissingIn(member *Member) bool {
+	return errors.Is(r.outcomes[member], objectstore.ErrNotFound)
+}
+
 // explainFailure reports damage only if each of members has answered. One that has failed may have an intact copy.
 func (r *read) explainFailure(ctx context.Context, members []*Member) ([]byte, error) {
 	r.mutex.Lock()
@@ -211,6 +228,12 @@ func (r *read) explainFailure(ctx context.Context, members []*Member) ([]byte, e
 	var answer error
 	for _, member := range members {
 		err := r.outcomes[member]
+		if r.isForCollector && errors.Is(err, ErrUnreadable) {
+			err = objectstore.ErrOutOfRange // The collector keeps a damaged object, whereas a failure would end each of its cycles.
+		}
+		if errors.Is(err, ErrUnreadable) && ctx.Value(garbageKey{}) != nil && !isUnreferenced(r.name) && slices.ContainsFunc(members, r.isMissingIn) {
+			continue
+		}
 		if !isDamage(err) {
 			return nil, cmp.Or(err, context.Canceled)
 		}

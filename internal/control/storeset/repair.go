@@ -99,9 +99,10 @@ func (q *repairQueue) performAll(ctx context.Context, scheduler task.Scheduler) 
 // perform takes the whole copy of the source only if that has its checksum. Otherwise it changes only
 // the bytes that are missing or that a check has refuted, so it cannot destroy the only intact copy of a blob.
 func (r *repair) perform(ctx context.Context) (isReplaced bool, _ error) {
-	data, err := objectstore.ReadWhole(ctx, r.target, r.name)
-	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-		return false, err
+	data, targetError := objectstore.ReadWhole(ctx, r.target, r.name)
+	isUnreadable := errors.Is(r.target.ClassifyFailure(ctx, targetError), ErrUnreadable)
+	if targetError != nil && !isUnreadable && !errors.Is(targetError, objectstore.ErrNotFound) {
+		return false, targetError
 	}
 	whole, err := objectstore.ReadWhole(ctx, r.source, r.name)
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -112,6 +113,8 @@ func (r *repair) perform(ctx context.Context) (isReplaced bool, _ error) {
 	}
 	if wire.HasChecksum(whole) {
 		data, isReplaced = whole, !bytes.Equal(data, whole)
+	} else if isUnreadable && !isUnreferenced(r.name) { // The source can be damaged outside the bytes that were read.
+		return false, targetError
 	} else if int64(len(data)) < r.minSize {
 		data, isReplaced = append(data, whole[len(data):]...), true
 	}
@@ -139,6 +142,9 @@ func (s *Set) scheduleRepair(ctx context.Context, target, source *Member, r *rea
 		if err := verified.performRepairs(ctx, s.scheduler); err != nil {
 			return err
 		}
+	}
+	if errors.Is(r.getOutcome(target), ErrUnreadable) { // Each further read of the object would fail only after its retries.
+		return verified.performRepairs(ctx, s.scheduler)
 	}
 	return nil
 }

@@ -3,7 +3,9 @@ package storeset
 import (
 	"context"
 	"errors"
+	"io"
 	"iter"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -28,7 +31,9 @@ var errRefused = errors.New("connection refused")
 type faultyStore struct {
 	*memory.Store
 	isDown, isSilent atomic.Bool
-	readCount        atomic.Int32
+	// isUnreadable fails the reads of names that end with objectName until the next Put.
+	isUnreadable atomic.Bool
+	readCount    atomic.Int32
 }
 
 func (s *faultyStore) injectFault(ctx context.Context) error {
@@ -45,6 +50,7 @@ func (s *faultyStore) Put(ctx context.Context, name string, data []byte) error {
 	if err := s.injectFault(ctx); err != nil {
 		return err
 	}
+	s.isUnreadable.Store(false)
 	return s.Store.Put(ctx, name, data)
 }
 
@@ -52,6 +58,9 @@ func (s *faultyStore) ReadAt(ctx context.Context, name string, offset int64, len
 	s.readCount.Add(1)
 	if err := s.injectFault(ctx); err != nil {
 		return nil, err
+	}
+	if s.isUnreadable.Load() && strings.HasSuffix(name, objectName) {
+		return nil, io.ErrUnexpectedEOF
 	}
 	return s.Store.ReadAt(ctx, name, offset, length)
 }
@@ -228,6 +237,57 @@ func TestRead(t *testing.T) {
 		f.requireBlob(0, "abcd")
 		_, err := f.ReadAt(t.Context(), "expiry-clock", 0, 1)
 		require.ErrorIs(t, err, errRefused)
+	})
+	runWithStores(t, "of a verification replaces an unreadable object only by an intact copy", func(t *testing.T, f *fixture) {
+		verifyBlob := func(ctx context.Context) error {
+			_, err := f.readBlob(ctx, 0, "abcd")
+			return err
+		}
+		f.far.isUnreadable.Store(true)
+		for _, otherCopy := range []string{"XXXX", "abcd without a checksum"} {
+			f.replaceObject(f.near, otherCopy)
+			_, err := f.VerifyEach(t.Context(), verifyBlob)
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF, otherCopy)
+		}
+		intact := string(wire.AppendChecksum([]byte("abcd"), 0))
+		f.replaceObject(f.near, intact)
+		_, err := f.VerifyEach(t.Context(), verifyBlob)
+		require.NoError(t, err)
+		require.Equal(t, intact, f.getContent(f.far, objectName))
+	})
+	runWithStores(t, "of a verification takes an unreadable object for deleted only if it may be garbage", func(t *testing.T, f *fixture) {
+		require.NoError(t, f.near.Delete(t.Context(), []string{objectName}))
+		f.far.isUnreadable.Store(true)
+		_, err := f.VerifyEach(t.Context(), func(ctx context.Context) error {
+			_, err := f.ReadAt(ctx, objectName, 0, 1)
+			require.ErrorIs(t, err, ErrUnreadable)
+			_, err = f.ReadAt(WithGarbageReads(ctx), objectName, 0, 1)
+			require.ErrorIs(t, err, objectstore.ErrNotFound)
+			return nil
+		})
+		require.NoError(t, err)
+	})
+	runWithStores(t, "of a verification does not take unreadable salvaged points for garbage", func(t *testing.T, f *fixture) {
+		require.NoError(t, f.far.Put(t.Context(), "salvage/"+objectName, []byte("abcd")))
+		f.far.isUnreadable.Store(true)
+		_, err := f.VerifyEach(t.Context(), func(ctx context.Context) error {
+			return f.RepairUnreferenced(WithGarbageReads(ctx), func(string, []byte) bool { return true })
+		})
+		require.ErrorIs(t, err, ErrUnreadable)
+	})
+	runWithStores(t, "of a verification keeps an unreadable object of a snapshot if the other copy is damaged", func(t *testing.T, f *fixture) {
+		const name = "snapshots/" + objectName
+		intact := wire.AppendChecksum([]byte("abcdefgh"), 0)
+		require.NoError(t, f.far.Put(t.Context(), name, intact))
+		require.NoError(t, f.near.Put(t.Context(), name, append([]byte("abcdXXXX"), intact[8:]...)))
+		f.far.isUnreadable.Store(true)
+		_, err := f.VerifyEach(t.Context(), func(ctx context.Context) error {
+			_, err := f.ReadAt(ctx, name, 0, 4)
+			return err
+		})
+		f.far.isUnreadable.Store(false)
+		require.Equal(t, string(intact), f.getContent(f.far, name))
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	})
 	runWithStores(t, "of a verification fails with its store", func(t *testing.T, f *fixture) {
 		f.far.isDown.Store(true)

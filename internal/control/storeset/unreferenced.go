@@ -3,6 +3,7 @@ package storeset
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
@@ -14,6 +15,10 @@ const maxConcurrentChecks = 8
 
 // UnreferencedPrefixes start the names of the permanent objects that neither a root nor a snapshot reaches.
 var UnreferencedPrefixes = []string{"audit/", "salvage/", checkpoint.SuccessionPrefix}
+
+func isUnreferenced(name string) bool {
+	return slices.ContainsFunc(UnreferencedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
 
 // RepairUnreferenced reads the objects with UnreferencedPrefixes in a call of VerifyEach, which repairs those that
 // are missing, truncated or fail isIntact. It does nothing in a cluster with one store.

@@ -27,8 +27,11 @@ import (
 )
 
 const (
-	// rangesPerBatch is the number of roots that are pinned at a time.
-	rangesPerBatch = 32
+	// rangesPerBatch is the number of roots that are pinned at a time. It grows while the batches are short, because each one reads the whole state.
+	rangesPerBatch    = 32
+	maxRangesPerBatch = 1024
+	// maxConcurrentWalks hides the round trips to a distant store. Each walk has rangesPerBatch ranges.
+	maxConcurrentWalks = 8
 	// maxConcurrentCopies bounds the memory, because an object has up to 24 MiB.
 	maxConcurrentCopies   = 8
 	maxConcurrentRequests = 32
@@ -54,7 +57,7 @@ var copiedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "phasordb_
 type copier struct {
 	*Service
 	journal     cluster.JournalID
-	destination *storeset.Member
+	destination joiningStore
 	trees       TreeStore
 	// base is a state whose objects the destination has.
 	base      *cluster.State
@@ -70,13 +73,25 @@ type copier struct {
 	nextTime time.Time
 }
 
+// joiningStore reports an unreadable object as missing, so that it cannot block the join.
+type joiningStore struct{ *storeset.Member }
+
+func (s joiningStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := s.Member.ReadAt(ctx, name, offset, length)
+	if errors.Is(s.ClassifyFailure(ctx, err), storeset.ErrUnreadable) {
+		slog.Error("a joining object store cannot read one of its objects; run phasordb verify once it is synchronized", "object", name, "error", err)
+		return nil, objectstore.ErrNotFound
+	}
+	return data, err
+}
+
 // newCopier takes a nil base for a store that may be empty.
 func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, base *cluster.State) *copier {
 	if base == nil {
 		base = cluster.NewState(0, len(s.ConfigStore.Snapshot().Ranges))
 	}
 	return &copier{
-		Service: s, journal: journal, destination: s.Stores.FindMember(joining.Name), trees: s.NewTreeStore(s.Stores), base: base,
+		Service: s, journal: journal, destination: joiningStore{s.Stores.FindMember(joining.Name)}, trees: s.NewTreeStore(s.Stores), base: base,
 		isPresent: map[string]bool{}, copying: s.Scheduler.NewSemaphore(maxConcurrentCopies), progress: joining,
 	}
 }
@@ -85,10 +100,16 @@ func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, ba
 func (c *copier) copyAll(ctx context.Context) error {
 	ctx = objectstore.WithSlowTransfers(ctx)
 	rangeCount, reportTime := len(c.base.Ranges), c.Scheduler.Now()
-	for start := int(c.progress.CopiedRangeCount); start < rangeCount && !c.hasDamage; start += rangesPerBatch {
-		end := min(start+rangesPerBatch, rangeCount)
+	for end, batchSize := int(c.progress.CopiedRangeCount), rangesPerBatch; end < rangeCount && !c.hasDamage; {
+		start, startTime := end, c.Scheduler.Now()
+		end = min(start+batchSize, rangeCount)
 		if err := c.copyRanges(ctx, start, end); err != nil {
 			return fmt.Errorf("copy ranges %d to %d: %w", start, end-1, err)
+		}
+		if c.Scheduler.Since(startTime).Abs() < progressInterval {
+			batchSize = min(2*batchSize, maxRangesPerBatch)
+		} else {
+			batchSize = max(batchSize/2, rangesPerBatch)
 		}
 		if !c.hasDamage && (end == rangeCount || c.Scheduler.Since(reportTime).Abs() >= progressInterval) {
 			c.progress.CopiedRangeCount, reportTime = uint32(end), c.Scheduler.Now()
@@ -179,14 +200,26 @@ func (c *copier) pinRoots(ctx context.Context, hold *gc.Hold, start, end int) ([
 	return roots, nil
 }
 
-// listObjects returns the objects that roots need beyond those of bases, which the destination has.
+// listObjects returns the objects that roots need beyond those of bases, which the destination has. It reads nothing for an unchanged range.
 func (c *copier) listObjects(ctx context.Context, roots, bases [][]byte) ([]string, error) {
-	unshared, err := c.trees.ListUnsharedObjects(ctx, roots, bases, c.destination)
-	if err != nil {
-		return nil, err
+	var changedRoots, changedBases [][]byte
+	for index, root := range roots {
+		if !bytes.Equal(root, bases[index]) {
+			changedRoots, changedBases = append(changedRoots, root), append(changedBases, bases[index])
+		}
 	}
-	pending, err := c.trees.ListPendingObjects(ctx, roots)
-	return append(unshared.ListAll(), pending...), err
+	parts := make([][]string, (len(changedRoots)+rangesPerBatch-1)/rangesPerBatch)
+	err := c.Scheduler.ForEach(ctx, len(parts), maxConcurrentWalks, func(ctx context.Context, index int) error {
+		start, end, trees := index*rangesPerBatch, min((index+1)*rangesPerBatch, len(changedRoots)), c.NewTreeStore(c.Stores)
+		unshared, err := trees.ListUnsharedObjects(ctx, changedRoots[start:end], changedBases[start:end], c.destination)
+		if err != nil {
+			return err
+		}
+		pending, err := trees.ListPendingObjects(ctx, changedRoots[start:end])
+		parts[index] = append(unshared.ListAll(), pending...)
+		return err
+	})
+	return slices.Concat(parts...), err
 }
 
 func (c *copier) copySnapshots(ctx context.Context) error {

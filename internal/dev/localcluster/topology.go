@@ -27,11 +27,8 @@ const (
 // Roles lists the roles in the order in which they stop.
 var Roles = []Role{RoleNode, RoleJournal, RoleCoordinator}
 
-// The default sizes of the config store and of a journal group, in one site.
-const (
-	CoordinatorCount        = 3
-	DefaultJournalGroupSize = 3
-)
+// CoordinatorCount is the default size of the config store and of a journal group, in one site.
+const CoordinatorCount = 3
 
 const (
 	defaultNodeCount     = 4
@@ -135,7 +132,8 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 	}
 	objectStore := config.getObjectStoreURL(l.Sites)
 	for index := range l.NodeCount {
-		add(RoleNode, index, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
+		// The default limit assumes at most four nodes on a machine.
+		add(RoleNode, index, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore, "--buffer-limit", "512MiB")
 	}
 	return processes
 }

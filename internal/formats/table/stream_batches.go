@@ -46,9 +46,15 @@ func NewBatchWriter(output io.Writer, format Format, columns []Column, usesArray
 	return &BatchWriter{schema: schema, columns: columns, usesArrays: usesArrays, sink: newRecordSink(output, format, schema)}
 }
 
-// Write appends batch, whose segments refer to streams.
+// Write appends batch, whose segments refer to streams. Only arrays permit Segment.RepeatsTimes.
 func (w *BatchWriter) Write(ctx context.Context, streams []series.Stream, batch series.Batch) error {
 	nameBuilder := array.NewStringBuilder(memory.DefaultAllocator)
+	nameBytes := 0
+	for _, segment := range batch.Segments {
+		nameBytes += len(streams[segment.StreamIndex].Name)
+	}
+	nameBuilder.Reserve(len(batch.Segments))
+	nameBuilder.ReserveData(nameBytes)
 	for _, segment := range batch.Segments {
 		nameBuilder.Append(streams[segment.StreamIndex].Name)
 	}
@@ -88,10 +94,10 @@ func newTimeLists(batch series.Batch) arrow.Array {
 	offsets, isPresent, start := []int32{0}, make([]bool, len(batch.Segments)), 0
 	for position, segment := range batch.Segments {
 		times := batch.Times[start:segment.End]
-		if isPresent[position] = position == 0 || !bytes.Equal(arrow.GetBytes(times), arrow.GetBytes(previous)); isPresent[position] {
-			distinct = append(distinct, times...)
+		if isPresent[position] = position == 0 || !segment.RepeatsTimes && !bytes.Equal(arrow.GetBytes(times), arrow.GetBytes(previous)); isPresent[position] {
+			distinct, previous = append(distinct, times...), times
 		}
-		offsets, previous, start = append(offsets, int32(len(distinct))), times, segment.End
+		offsets, start = append(offsets, int32(len(distinct))), segment.End
 	}
 	return newListArray(timeListType, offsets, newTimeArray(distinct), isPresent)
 }

@@ -69,7 +69,7 @@ func (r *Request) writeColumnarBatch(ctx context.Context, plan *query.Plan, colu
 	}
 	writer := table.NewBatchWriter(r.Output, r.Format, columns, usesArrays)
 	err = r.visitParts(ctx, plan, func(part *query.Plan) error {
-		part.AllowsAnyOrder = true
+		part.AllowsAnyOrder, part.AllowsRepeatedTimes = true, usesArrays
 		result, err := open(ctx, part)
 		if err != nil {
 			return err

@@ -152,6 +152,7 @@ func BenchmarkLongStream(b *testing.B) {
 	}
 	measureOperation(b, "Windows/exact", 0, func() error { return getError(c.Windows(ctx, ids[0], all, pointCount/2000*period)) })
 	measureOperation(b, "Windows/aligned", 0, func() error { return getError(c.Windows(ctx, ids[0], aligned, alignedWidth)) })
+	measureOperation(b, "Windows/aligned-flagged", 0, func() error { return getError(c.WithFlaggedSamples().Windows(ctx, ids[0], aligned, alignedWidth)) })
 	c.measureGet(b, "windows/aligned", 0, fmt.Sprintf("windows?stream=long/0/0&start=%d&end=%d&max_windows=2000", all.Start, all.End))
 	measureOperation(b, "Excursions", 0, func() error { return getError(c.Excursions(ctx, ids, all, series.Threshold{Value: 199, Below: true})) })
 	measureOperation(b, "Completeness", 0, func() error { return getError(c.Completeness(ctx, ids, all, 120, 100)) })

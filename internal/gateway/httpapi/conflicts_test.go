@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
@@ -72,6 +73,14 @@ func TestConflicts(t *testing.T) {
 		}
 		require.Empty(t, s.getFirstWarning(t, "batch/raw?prefix=long/"))
 		clustertest.WriteRun(t, s.client, second, "long/c", times[pointCount-1:], []float64{1})
+		require.Contains(t, s.getFirstWarning(t, "batch/raw?prefix=long/"), "such as long/c")
+
+		// The check for many streams starts with the scan. It finds a conflict that no page has reached when the reply starts.
+		var runs []client.Run
+		for index := range 300 {
+			runs = append(runs, client.Run{Stream: series.Named(fmt.Sprint("long/b", index)), Points: series.Points{Times: times[:1], Values: values[:1]}})
+		}
+		s.writeRuns(t, runs...)
 		require.Contains(t, s.getFirstWarning(t, "batch/raw?prefix=long/"), "such as long/c")
 	})
 

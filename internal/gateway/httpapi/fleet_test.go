@@ -43,6 +43,8 @@ func TestFleetQueries(t *testing.T) {
 	t.Run("ColumnarBatches", func(t *testing.T) { testColumnarBatches(t, s) })
 	t.Run("ManyScans", func(t *testing.T) { testManyScans(t, s) })
 	t.Run("DiverseThresholds", func(t *testing.T) { testDiverseThresholds(t, s) })
+	t.Run("SteadyStreams", func(t *testing.T) { testSteadyStreams(t, s) })
+	t.Run("WideEvent", func(t *testing.T) { testWideEvent(t, s) })
 	t.Run("LongScans", func(t *testing.T) { testLongScans(t, s) })
 	t.Run("Scans", func(t *testing.T) { testScans(t, s) })
 }

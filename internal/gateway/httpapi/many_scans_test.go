@@ -77,6 +77,46 @@ func testDiverseThresholds(t *testing.T, s *testServer) {
 	s.expectRows(t, map[string]string{"excursions?prefix=levels/V&start=0&end=640&below=0.9&relative_to=median": strings.Join(expected[1:], " ")})
 }
 
+// testSteadyStreams has streams whose medians need not be read. One of them is below its tag nominal all the time.
+func testSteadyStreams(t *testing.T, s *testServer) {
+	const times = "1,2,3,4,5,6,7,8,9"
+	s.writeStream(t, "steady/normal", `"nominal":"100"`, times, "100,101,99,100,100,101,99,100,100")
+	s.writeStream(t, "steady/low", `"nominal":"100"`, times, "80,80,80,80,80,80,80,80,80")
+	s.writeStream(t, "steady/offset", `"kind":"analog","offset":"-990"`, times, "1000,1000,1000,1000,995,1000,1000,1000,1000")
+	s.writeStream(t, "steady/shallow", "", times, "100,100,100,100,89,100,100,100,100")
+	s.expectRows(t, map[string]string{
+		"excursions?prefix=steady/&start=0&end=32&below=0.9&relative_to=median": "steady/low,1,9,9,80,100,0.8 steady/offset,5,5,1,5,10,0.5 steady/shallow,5,5,1,89,100,0.89",
+	})
+}
+
+// testWideEvent has enough streams for one lookup of status streams for each device.
+func testWideEvent(t *testing.T, s *testServer) {
+	const deviceCount, channelCount = 110, 10
+	var runs []client.Run
+	addRun := func(stream series.Stream, times []int64, value float64) {
+		runs = append(runs, client.Run{Stream: stream, Points: series.Points{Times: times, Values: slices.Repeat([]float64{value}, len(times))}})
+	}
+	times := []int64{10, 20, 30, 40, 50, 60, 70, 80}
+	for index := range deviceCount * channelCount {
+		addRun(series.Named(fmt.Sprintf("wide/%d/V%d", index/channelCount, index%channelCount)), times, float64(index))
+	}
+	addRun(series.Named("wide/0/status"), times[:1], 0x8000)
+	addRun(series.Named("wide/1/STAT"), times[:2], 0x8000)
+	addRun(series.Named("other/words"), times[:3], 0x8000)
+	addRun(series.Named("wide/2/V5/status"), times[:4], 0x8000) // It may belong to a stream that is not the first of its device.
+	tagged := series.Named("wide/0/W")
+	tagged.Tags = map[string]string{"status_stream": "other/words"}
+	addRun(tagged, times, 1)
+	s.writeRuns(t, runs...)
+	response, err := http.Get(s.url + "/v1/batch/raw?prefix=wide/&count_flagged=true&format=arrow&layout=arrays")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	assert.Equal(t, "4", response.Header.Get("Phasordb-Warning-Count"))
+	for _, expected := range []string{"1 samples that wide/0/status", "2 samples that wide/1/STAT", "3 samples that other/words", "samples of wide/2/V5:"} {
+		assert.Contains(t, strings.Join(response.Header.Values("Phasordb-Warning"), " "), expected)
+	}
+}
+
 // testLongScans has a stream that is resampled in slices, and whose device is flagged for a long period.
 func testLongScans(t *testing.T, s *testServer) {
 	const frameCount, flaggedStart, flaggedEnd = 600_000, 290_000, 400_000

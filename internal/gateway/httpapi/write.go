@@ -57,7 +57,7 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 		// The writers are shared, so the owners do not learn the caller.
 		prefixes := security.GetCaller(request.Context()).Prefixes
 		for _, run := range runs {
-			if err := prefixes.CheckChange(run.Stream); err != nil {
+			if err := prefixes.CheckWrite(run.Stream); err != nil {
 				return security.RecordRefusal(request.Context(), err)
 			}
 			pointCount += len(run.Points.Times)

@@ -30,7 +30,7 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		if !isFinal && slices.ContainsFunc(replies, (*pb.SealResponse).GetAttested) {
 			return protocol.ErrNoSealQuorum
 		}
-		seal, err = protocol.DecideSealWithout(excludedCount, replies)
+		seal, err = protocol.DecideSeal(excludedCount, replies)
 		return err
 	})
 	if err != nil || len(seal.Tail) == 0 {

@@ -25,11 +25,10 @@ type Seal struct {
 // replicas, indexed by member, with nil for no reply. The end includes every
 // acknowledged record, because the replies include a replica that acknowledged
 // it and has not forgotten it: the voters intersect every majority, or every member has replied.
-func DecideSeal(replies []*pb.SealResponse) (Seal, error) { return DecideSealWithout(0, replies) }
-
-// DecideSealWithout is DecideSeal for a journal that has excludedCount further voters, which replies omits.
+//
+// After a promotion, the journal has excludedCount further voters, which replies omits.
 // They still count in the majorities that the replies must intersect, but not in the one that stores the result.
-func DecideSealWithout(excludedCount int, replies []*pb.SealResponse) (Seal, error) {
+func DecideSeal(excludedCount int, replies []*pb.SealResponse) (Seal, error) {
 	var replyCount, voterCount, lostCount int
 	var seal Seal
 	records, copyCounts := map[uint64]*pb.Record{}, map[uint64]int{}

@@ -42,7 +42,7 @@ func TestDecideSeal(t *testing.T) {
 		"two voters and two abstentions of five":       {replies: replies{makeVote(1), makeVote(1), restarted, restarted, nil}, err: ErrNoSealQuorum},
 		"a majority of new disks needs the operator":   {replies: replies{replaced, replaced, makeVote(1)}, err: ErrPossibleLoss},
 	} {
-		if seal, err := DecideSeal(test.replies); !errors.Is(err, test.err) || seal.End != test.end || len(seal.Tail) != test.tailCount {
+		if seal, err := DecideSeal(0, test.replies); !errors.Is(err, test.err) || seal.End != test.end || len(seal.Tail) != test.tailCount {
 			t.Errorf("%s: seal=%v err=%v, expected End=%d with %d tail records and err=%v", name, seal, err, test.end, test.tailCount, test.err)
 		}
 	}

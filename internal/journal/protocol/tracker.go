@@ -106,7 +106,7 @@ func getFreeBytes(usage *pb.JournalUsage) int64 { return usage.QuotaBytes - usag
 
 // GetPressure returns the space signal of a group for a writer with unflushedBytes in its journal. usage may be nil.
 //
-// The directories fill at about half of the quota if no record has a segment file yet. Without flushes, all writes
+// The directories fill before the quota, because the shared log retains released records. Without flushes, all writes
 // would then wait while each replica compresses them. That wait ends by itself, so a directory never counts as full.
 func GetPressure(usage *pb.JournalUsage, unflushedBytes int64) admission.Pressure {
 	if usage == nil {

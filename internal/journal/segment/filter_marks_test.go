@@ -41,7 +41,7 @@ func TestSummaryHasEachRequestMarkOrItsEviction(t *testing.T) {
 			builder.Add(layout, mutation)
 		}
 	}
-	outline, err := ComputeOutline([]*pb.Record{builder.Cut(0, true).Encode()})
+	outline, err := computeOutline([]*pb.Record{builder.Cut(0, true).Encode()})
 	require.NoError(t, err)
 
 	encoded := outline.GetSummary(outline.Coverage[0]).Marks

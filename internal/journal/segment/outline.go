@@ -60,17 +60,6 @@ func (o *Outline) GetSummary(key cluster.RangeEpoch) BlockSummary {
 	return o.summaries[position]
 }
 
-// ComputeOutline returns the outline of the records of a whole segment. It decodes no values.
-func ComputeOutline(records []*pb.Record) (*Outline, error) {
-	var builder OutlineBuilder
-	for _, record := range records {
-		if err := builder.AddRecord(record); err != nil {
-			return nil, err
-		}
-	}
-	return builder.BuildOutline(), nil
-}
-
 // The effects of the mutations of a layout on the identity of its streams.
 const (
 	effectPoints byte = 1 << iota

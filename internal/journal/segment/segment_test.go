@@ -118,7 +118,7 @@ func TestBlockHoldsTheMutationsOfItsRangeAndEpochAndReplaysIdempotently(t *testi
 		require.NoError(t, err)
 		index, err := Verify(file)
 		require.NoError(t, err)
-		outline, err := ComputeOutline(records)
+		outline, err := computeOutline(records)
 		require.NoError(t, err)
 		if coverage := outline.Coverage; len(coverage) != 4 || !slices.Equal(index.Coverage, coverage) || index.Span.Last != uint64(len(records)) {
 			t.Fatalf("seed=%d has index=%+v coverage=%v, expected the same four blocks", seed, index, coverage)
@@ -215,7 +215,7 @@ func FuzzBuild(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		records := []*pb.Record{{Sequence: 1, Segment: 1, Body: body}}
-		outline, outlineError := ComputeOutline(records)
+		outline, outlineError := computeOutline(records)
 		file, err := Build(7, records, outline)
 		if err != nil {
 			return
@@ -226,4 +226,15 @@ func FuzzBuild(f *testing.F) {
 		require.Equal(t, outline.Coverage, index.Coverage)
 		require.True(t, slices.Equal(outline.summaries, index.summaries))
 	})
+}
+
+// computeOutline returns the outline of the records of a whole segment. It decodes no values.
+func computeOutline(records []*pb.Record) (*Outline, error) {
+	var builder OutlineBuilder
+	for _, record := range records {
+		if err := builder.AddRecord(record); err != nil {
+			return nil, err
+		}
+	}
+	return builder.BuildOutline(), nil
 }

@@ -82,9 +82,8 @@ func (s *Store) findBusyJournals(now time.Time) map[*journal]bool {
 			}
 		}
 	}
-	// Writers flush in turn at half of this limit, so each does once while the group writes that much.
-	// A record counts twice in the directory.
-	flushedBytes := min(protocol.MaxLoggedBytes, s.directoryCapacityBytes/2)
+	// Writers flush in turn, so each does once while the group writes about this much.
+	flushedBytes := min(protocol.MaxLoggedBytes, min(s.maxStoredBytes, s.diskBytes)/2)
 	if totalBytes*int64(maxRewriteDelay/busyDuration) >= flushedBytes {
 		for j, sizeBytes := range recentBytes {
 			isBusy[j] = isBusy[j] || sizeBytes*busyShareDivisor*int64(len(recentBytes)) >= totalBytes

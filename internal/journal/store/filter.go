@@ -51,13 +51,18 @@ func (s sizedSemaphore) acquire(ctx context.Context, sizeBytes int64) (release f
 }
 
 // filterTokens admits the filtered reads, and their loads of one segment.
-type filterTokens struct{ results, inputs sizedSemaphore }
+type filterTokens struct {
+	results, inputs sizedSemaphore
+	// marks admits the reads for which resent writes wait. A query can hold its token for the rewrites of several segments.
+	marks sizedSemaphore
+}
 
 func newFilterTokens(scheduler task.Scheduler) filterTokens {
 	newSemaphore := scheduler.NewSemaphore
 	return filterTokens{
 		results: sizedSemaphore{newSemaphore(maxSmallResults), newSemaphore(maxLargeResults), largeResultBytes},
 		inputs:  sizedSemaphore{newSemaphore(maxSmallInputs), newSemaphore(maxLargeInputs), largeInputBytes},
+		marks:   sizedSemaphore{newSemaphore(maxSmallResults), newSemaphore(maxLargeResults), largeResultBytes},
 	}
 }
 
@@ -67,7 +72,11 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.filterTokens.results.acquire(ctx, request.Filter.MaxBytes)
+	tokens := s.filterTokens.results
+	if request.Filter.SelectsMarks {
+		tokens = s.filterTokens.marks
+	}
+	release, err := tokens.acquire(ctx, request.Filter.MaxBytes)
 	if err != nil {
 		return nil, err
 	}

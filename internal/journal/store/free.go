@@ -39,6 +39,7 @@ func (s *Store) Maintain(now time.Time) error {
 			return err
 		}
 	}
+	s.extendOpenOutlines()
 	return outlineError
 }
 

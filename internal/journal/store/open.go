@@ -42,7 +42,7 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 func newStore(directory vfs.FS, config Config) *Store {
 	s := &Store{directory: directory, config: config}
 	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, GetRecordMemoryLimit(DefaultProcessMemoryBytes))
-	s.decodeTokens = s.config.Scheduler.NewSemaphore(maxConcurrentDecodes)
+	s.decodeTokens = s.config.Scheduler.NewSemaphore(getDecodeLimit(config.ProcessorCount))
 	s.filterTokens = newFilterTokens(s.config.Scheduler)
 	s.responseMemory = budget.NewPool(s.config.Scheduler, responseMemoryConfig)
 	s.overdueRewriteMutex = s.config.Scheduler.NewMutex()

@@ -48,6 +48,21 @@ func (s *Store) loadOutline(ctx context.Context, stored *storedSegment) (*segmen
 	return stored.outline, nil
 }
 
+// extendOpenOutlines decodes the last segment of each journal while it grows. The resent writes of a takeover wait for its marks.
+func (s *Store) extendOpenOutlines() {
+	s.mutex.Lock()
+	var open []*storedSegment
+	for _, j := range s.listJournals() {
+		if len(j.segments) > 0 {
+			open = append(open, j.segments[len(j.segments)-1])
+		}
+	}
+	s.mutex.Unlock()
+	for _, stored := range open {
+		s.extendOutline(stored)
+	}
+}
+
 // extendOutline adds the cached, committed records that directly follow those of stored.outlineBuilder. It uses no disk.
 func (s *Store) extendOutline(stored *storedSegment) {
 	isLocked := stored.outlineMutex.TryLock()

@@ -7,6 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -19,6 +20,10 @@ const (
 	maxReserveBytes = 2 << 30
 	// maxHeadroomBytes is the free space of a large directory at which rewrites lose their delay.
 	maxHeadroomBytes = 512 << 20
+	// At least 1/rewriteReserveDivisor of the directory stays free for the files of rewrites.
+	rewriteReserveDivisor = 8
+	// Nodes flush when the files have this share of the rest. See journal/decisions/cost-of-grid.md.
+	flushedDirectoryShare = 0.6
 	// spaceReserveRetention keeps the space reserve between a flush that frees all records and the next write.
 	spaceReserveRetention = 10 * time.Second
 )
@@ -52,8 +57,9 @@ func (s *Store) updateQuota() error {
 	s.diskBytes = storedBytes + freeBytes
 	s.diskReserveBytes = min(max(min(capacity, dataBytes)/4, minReserveBytes), maxReserveBytes)
 	s.quotaBytes = max(min(dataBytes, capacity-s.diskReserveBytes), 0)
-	s.directoryLimitBytes = max(min(directoryBytes-directoryReserve/2, s.diskBytes-s.diskReserveBytes/4*3), 0)
-	s.directoryCapacityBytes = min(directoryBytes-directoryReserve/2, s.diskBytes)
+	s.maxStoredBytes = directoryBytes - directoryReserve/2
+	s.directoryLimitBytes = min(s.maxStoredBytes, s.getDiskLimitBytes())
+	s.rewriteReserveBytes = max(s.maxStoredBytes/rewriteReserveDivisor, s.sumLargestLoggedSegments())
 	s.limitBytes = dataBytes + maxReserveBytes
 	s.resumeRewrites()
 	return nil
@@ -92,10 +98,40 @@ func (s *Store) checkSpace(sizeBytes int64) error {
 	return nil
 }
 
-// getDirectoryFreeBytes counts a record without a segment file twice: in the log,
-// and as its future file. A rewrite therefore needs no further space.
+func (s *Store) getDiskLimitBytes() int64 { return max(s.diskBytes-s.diskReserveBytes/4*3, 0) }
+
+// sumLargestLoggedSegments bounds the rewrites that empty the oldest file of the log, which has a segment of each journal.
+func (s *Store) sumLargestLoggedSegments() (sizeBytes int64) {
+	for _, j := range s.journals {
+		var largestBytes int64
+		for _, stored := range j.segments {
+			if stored.index == nil {
+				largestBytes = max(largestBytes, stored.size)
+			}
+		}
+		sizeBytes += largestBytes
+	}
+	return sizeBytes
+}
+
+// getDirectoryFreeBytes returns the space for new records. The disk reserves a future file for each record
+// without one. The quota reserves only rewriteReserveBytes, because the log shrinks as the rewrites advance.
 func (s *Store) getDirectoryFreeBytes() int64 {
-	return s.directoryLimitBytes - s.usedBytes - s.log.SizeBytes()
+	return min(s.getDiskLimitBytes()-s.loggedBytes, s.maxStoredBytes-min(s.loggedBytes, s.rewriteReserveBytes)) - s.getStoredBytes()
+}
+
+// isWithinQuota reports whether the quota has space for the file of a rewrite. It does not bound a replica whose group has admitted more.
+func (s *Store) isWithinQuota(fileBytes int64) bool {
+	return s.usedBytes > s.maxStoredBytes || s.getStoredBytes()+s.rewritingBytes+fileBytes <= s.maxStoredBytes
+}
+
+// getDirectoryUtilization reaches admission.FlushWatermark when nodes should flush.
+func (s *Store) getDirectoryUtilization() float64 {
+	disk := admission.Space{UsedBytes: s.getStoredBytes() + s.loggedBytes, LimitBytes: s.diskBytes}
+	logged := admission.Space{UsedBytes: s.loggedBytes, LimitBytes: protocol.MaxLoggedBytes}
+	files := admission.Space{UsedBytes: s.getStoredBytes(), LimitBytes: s.maxStoredBytes - min(s.loggedBytes, s.rewriteReserveBytes)}
+	const freeSpaceWeight = (1 - admission.FlushWatermark) / (1 - flushedDirectoryShare)
+	return min(max(disk.GetUtilization(), logged.GetUtilization(), 1-freeSpaceWeight*(1-files.GetUtilization())), 1)
 }
 
 // getExcessLogBytes returns how much the log should shrink, so that writers need not wait. It can be negative.
@@ -106,9 +142,6 @@ func (s *Store) getExcessLogBytes() int64 {
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
 	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, protocol.MaxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
-	capacityBytes := max(s.directoryCapacityBytes, s.directoryLimitBytes)
-	directoryPercent := 100 - 100*max(capacityBytes-s.usedBytes-s.log.SizeBytes(), 0)/max(capacityBytes, 1)
-	directoryPercent = max(directoryPercent, min(100*s.loggedBytes/protocol.MaxLoggedBytes, 100))
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
-		FreeMemoryBytes: freeBytes, DirectoryPercent: directoryPercent}
+		FreeMemoryBytes: freeBytes, DirectoryPercent: int64(100 * s.getDirectoryUtilization())}
 }

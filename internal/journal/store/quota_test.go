@@ -12,8 +12,10 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-func TestDirectoryStaysWithinTheQuota(t *testing.T) {
-	const quotaBytes = 256 << 20
+const quotaBytes = 256 << 20
+
+// newQuotaFixture returns a replica with quotaBytes, and a function that appends a segment of one large block.
+func newQuotaFixture(t *testing.T) (_ *fixture, _ *replica, appendSegment func()) {
 	f, replicas := newFixture(t, 1)
 	r := replicas[0]
 	r.config.QuotaBytes = quotaBytes
@@ -25,13 +27,31 @@ func TestDirectoryStaysWithinTheQuota(t *testing.T) {
 	}
 	block := batch.Encode(frames, []int32{0})
 	layout := record.NewLayout([]*pb.Column{{Stream: pb.NewStream(series.Named("bulk")), Range: 1, Epoch: 1}})
+	return f, r, func() {
+		f.builder.Add(layout, &pb.Mutation{Points: block})
+		r.appendCommitted(f.makeRecord(true, 0))
+	}
+}
 
+func TestLogFillsHalfOfTheQuotaBeforeWritersFlush(t *testing.T) {
+	_, r, appendSegment := newQuotaFixture(t)
+	for r.GetStatus().Usage.DirectoryPercent < 50 {
+		appendSegment()
+	}
+	require.InDelta(t, 0.5*quotaBytes, r.disk.UsedBytes(), 0.02*quotaBytes)
+	for r.GetStatus().Usage.FreeMemoryBytes > 0 {
+		appendSegment()
+	}
+	require.InDelta(t, 0.82*quotaBytes, r.disk.UsedBytes(), 0.02*quotaBytes)
+}
+
+func TestDirectoryStaysWithinTheQuota(t *testing.T) {
+	f, r, appendSegment := newQuotaFixture(t)
 	// The rewrites start as late as possible, and the log is trimmed only after all of them.
 	var times []int64
 	for usage := r.GetStatus().Usage; usage.UsedBytes < usage.QuotaBytes; usage = r.GetStatus().Usage {
 		if usage.FreeMemoryBytes > 0 {
-			f.builder.Add(layout, &pb.Mutation{Points: block})
-			r.appendCommitted(f.makeRecord(true, 0))
+			appendSegment()
 			times = append(times, int64(f.builder.Last()))
 			continue
 		}

@@ -25,6 +25,14 @@ const (
 
 var errRewritePaused = errors.New("the rewrite is paused")
 
+// getDecodeLimit leaves a third of the processors to appends, because admission does not delay the rewrites for readers.
+func getDecodeLimit(processorCount int) int {
+	if processorCount == 0 {
+		return maxConcurrentDecodes
+	}
+	return min(max(processorCount*2/3, 1), maxConcurrentDecodes)
+}
+
 func (s *storedSegment) awaitsRewrite() bool {
 	return s.index == nil && !s.isOversized && s.isComplete()
 }
@@ -162,7 +170,7 @@ func (s *Store) takeBuilder(ctx context.Context, stored *storedSegment, logged [
 // hasSpaceFor reports whether the disk can take the file of a segment, even if
 // each concurrent rewrite grows as much. The quota admitted only its records. It requires the mutex.
 func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
-	if !s.canCopy(fileBytes) {
+	if !s.canCopy(fileBytes) || !s.isWithinQuota(fileBytes) {
 		return false
 	}
 	growthBytes := fileBytes - stored.size

@@ -17,11 +17,6 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !j.isSealed && len(j.segments) > 0 {
-		// The resent writes of the takeover will wait for the marks of this outline.
-		last := j.segments[len(j.segments)-1]
-		s.config.Scheduler.Go(func() { s.extendOutline(last) })
-	}
 	j.isSealed = true
 	// A reply would count this disk as a complete one if all members reply.
 	if err := s.log.CheckComplete(); err != nil && j.abstains {

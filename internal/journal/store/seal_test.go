@@ -27,7 +27,7 @@ func requireSealed(t *testing.T, operation string, err error) {
 
 func requireEnd(t *testing.T, expected uint64, replies ...*pb.SealResponse) protocol.Seal {
 	t.Helper()
-	seal, err := protocol.DecideSeal(replies)
+	seal, err := protocol.DecideSeal(0, replies)
 	if err != nil || seal.End != expected {
 		t.Fatalf("End=%d err=%v, expected End=%d", seal.End, err, expected)
 	}
@@ -122,7 +122,7 @@ func TestOldDiskCannotShortenTheJournal(t *testing.T) {
 	replicas[1].append(acknowledged)
 	replicas[0].disk = oldDisk
 	replicas[0].open()
-	if seal, err := protocol.DecideSeal([]*pb.SealResponse{replicas[0].seal(), nil, replicas[2].seal()}); !errors.Is(err, protocol.ErrNoSealQuorum) {
+	if seal, err := protocol.DecideSeal(0, []*pb.SealResponse{replicas[0].seal(), nil, replicas[2].seal()}); !errors.Is(err, protocol.ErrNoSealQuorum) {
 		t.Fatalf("End=%d err=%v without the intact copy, expected %v", seal.End, err, protocol.ErrNoSealQuorum)
 	}
 	requireEnd(t, 1, replicas[0].seal(), replicas[1].seal(), replicas[2].seal())

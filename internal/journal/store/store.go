@@ -40,7 +40,9 @@ type Config struct {
 	MemoryLimitBytes int64
 	// LogFileBytes is the size of one file of the shared log.
 	LogFileBytes int64
-	Random       *rand.Rand
+	// ProcessorCount, if not zero, bounds the concurrent rewrites.
+	ProcessorCount int
+	Random         *rand.Rand
 	// Scheduler supplies the locks that are held during disk operations.
 	Scheduler task.Scheduler
 	// BeforeDelete, if set, receives a state that justifies the frees and deletions
@@ -113,8 +115,8 @@ type Store struct {
 	scrubCount int64
 	// directoryLimitBytes is the size of the directory at which writers wait.
 	directoryLimitBytes int64
-	// directoryCapacityBytes also includes the disk's reserve. Nodes flush when half of it is used.
-	directoryCapacityBytes int64
+	// maxStoredBytes is that size if the disk is no limit. Writers leave rewriteReserveBytes of it to rewrites.
+	maxStoredBytes, rewriteReserveBytes int64
 	// quotaBytes is the usage at which writers refuse writes.
 	quotaBytes  int64
 	limitBytes  int64 // The usage at which the replica itself refuses appends.

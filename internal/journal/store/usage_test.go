@@ -14,7 +14,7 @@ func TestWritersFlushBeforeTheLogLimitOfALargeQuota(t *testing.T) {
 	const quotaBytes, writerCount = 100 << 30, 64
 	for loggedBytes, expected := range map[int64]bool{protocol.MaxLoggedBytes / 100 * 49: false, protocol.MaxLoggedBytes / 3 * 2: true} {
 		s := &Store{
-			quotaBytes: quotaBytes, directoryLimitBytes: quotaBytes, writerCount: writerCount,
+			quotaBytes: quotaBytes, maxStoredBytes: quotaBytes, diskBytes: quotaBytes, writerCount: writerCount,
 			journalIndex: journalIndex{log: new(sharedlog.Log), usedBytes: loggedBytes, loggedBytes: loggedBytes},
 		}
 		require.Equal(t, expected, protocol.GetPressure(s.getUsage(), loggedBytes/writerCount).IsFlushDue(admission.FlushWatermark, 0))

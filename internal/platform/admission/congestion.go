@@ -33,8 +33,9 @@ type congestion struct {
 	unsampledWork time.Duration
 	isSampling    bool
 	lateWakeUpAt  time.Time
-	// shortageAt is the last time at which the buffers or the journal were above urgentWatermark.
-	shortageAt time.Time
+	// minFlushShare replaces a lower share for the class Flush, until maxSampleAge after shortageAt.
+	minFlushShare float64
+	shortageAt    time.Time
 }
 
 // StartSlowly precedes work that many servers start in the same instant, before any of them can see the congestion.
@@ -64,16 +65,18 @@ func RecordBufferSpace(ctx context.Context, buffers Space) {
 	RecordUtilization(ctx, buffers.GetUtilization())
 }
 
-// RecordUtilization suspends the pauses of the class Flush while a resource that flushes free is nearly
-// full. A refusal would stall writes for the rest of the flush, which is worse than any congestion.
+// RecordUtilization shortens the pauses of the class Flush as a resource that flushes free fills, and ends them at
+// urgentWatermark. A refusal would stall writes for the rest of the flush, which is worse than any congestion.
 func RecordUtilization(ctx context.Context, utilization float64) {
 	c := findController(ctx)
-	if c == nil || utilization < urgentWatermark {
+	if c == nil || utilization <= relaxedWatermark {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.congestion.shortageAt = c.scheduler.Now()
+	if share := min((utilization-relaxedWatermark)/(urgentWatermark-relaxedWatermark), 1); share >= c.getMinFlushShare() {
+		c.congestion.minFlushShare, c.congestion.shortageAt = share, c.scheduler.Now()
+	}
 }
 
 // recordCommitDelay receives the time by which a commit was slower than that of an idle journal.
@@ -118,14 +121,21 @@ func (c *Controller) recordWork(cost time.Duration) {
 // getPause returns the pause that must follow work of class which took cost. Heavy writes keep Write and Maintenance busy in
 // all servers of a host, so those classes also lose slots, down to the minimum share of one.
 func (c *Controller) getPause(class Class, cost time.Duration) time.Duration {
-	if class == Flush && c.scheduler.Since(c.congestion.shortageAt).Abs() < maxSampleAge {
-		return 0
-	}
 	share := c.getShare()
+	if class == Flush {
+		share = max(share, c.getMinFlushShare())
+	}
 	if class == Write || class == Maintenance {
 		share *= max(share, 1/float64(c.backgroundSlotCount))
 	}
 	return time.Duration(float64(cost) * (1/share - 1))
+}
+
+func (c *Controller) getMinFlushShare() float64 {
+	if c.scheduler.Since(c.congestion.shortageAt).Abs() >= maxSampleAge {
+		return 0
+	}
+	return c.congestion.minFlushShare
 }
 
 func (c *Controller) isShareStale() bool {

@@ -106,9 +106,10 @@ func TestFlushesDoNotPauseWhileTheBuffersAreNearlyFull(t *testing.T) {
 			RecordBufferSpace(ctx, Space{UsedBytes: usedBytes, LimitBytes: 100})
 			return controller.getPause(class, time.Microsecond)
 		}
-		require.Zero(t, getPauseAt(85, Flush))
+		require.Zero(t, getPauseAt(70, Flush))
+		require.InDelta(t, time.Microsecond, getPauseAt(50, Flush), 1)
 		require.Equal(t, 7*time.Microsecond, getPauseAt(85, Query))
-		require.Equal(t, 7*time.Microsecond, getPauseAt(75, Flush))
+		require.Equal(t, 7*time.Microsecond, getPauseAt(35, Flush))
 	})
 }
 

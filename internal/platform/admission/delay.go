@@ -12,7 +12,7 @@ const (
 	windowStepBytes = 4 << 10
 	// A window that is mostly unused shrinks by 1/windowDecayDivisor with each sample.
 	windowDecayDivisor = 64
-	// A sample of an almost empty journal raises the base delay by 1/baseRiseDivisor of its excess.
+	// A sample that the window has not limited, or of an almost empty journal, raises the base delay by 1/baseRiseDivisor of its excess.
 	baseRiseDivisor = 32
 
 	// The allowance keeps jitter and busy processors from throttling writes. It shrinks only above maxQueueDelay.
@@ -43,6 +43,8 @@ type delaySample struct {
 	demandBytes int64
 	// writerCount is the number of open journals in the group.
 	writerCount int64
+	// hasWaitingFlow means that the window has delayed a portion during that time.
+	hasWaitingFlow bool
 }
 
 func (s *windowSizer) addSample(sample delaySample) {
@@ -53,7 +55,7 @@ func (s *windowSizer) addSample(sample delaySample) {
 		s.windowBytes <= getMinWindowBytes(s.allowanceBytes)
 	if s.baseDelay == 0 || sample.delay < s.baseDelay {
 		s.baseDelay = max(sample.delay, time.Nanosecond)
-	} else if isAlmostEmpty {
+	} else if isAlmostEmpty || !sample.hasWaitingFlow {
 		s.baseDelay += (sample.delay - s.baseDelay) / baseRiseDivisor
 	}
 

@@ -5,8 +5,11 @@ package admission
 const (
 	// FlushWatermark leaves as much space to the writes during a flush as that flush frees.
 	FlushWatermark = 0.5
-	// Above urgentWatermark of a node's buffers or journal, its flushes and replays do not yield to congestion.
-	urgentWatermark = 0.8
+	// From relaxedWatermark of a node's buffers or journal on, its flushes and replays yield less to congestion, and from urgentWatermark on not at all.
+	relaxedWatermark = 0.35
+	urgentWatermark  = 0.65
+	// CommonFlushWatermark is where all nodes flush by default.
+	CommonFlushWatermark = RefusalWatermark - (RefusalWatermark-FlushWatermark)/3
 	// RefusalWatermark is the lowest utilization at which a write is refused. The space above
 	// it can be reserved for light producers.
 	RefusalWatermark = 0.875

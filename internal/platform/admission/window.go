@@ -12,8 +12,9 @@ import (
 // roundBytes is what each round adds to the deficit of a waiting flow. It is the smallest limit of a portion.
 const roundBytes = minAllowanceBytes / 2
 
-// The backlog of a takeover reaches a node whose window has had no reason to grow, and each step of that growth takes a commit.
-const resendAllowanceFactor = 8
+// urgentAllowanceFactor applies to two kinds of flows. The backlog of a takeover reaches a node whose window has had no reason to grow,
+// and each step of that growth takes a commit. Live frames keep their rate, so a small window would only move their queue to the producer.
+const urgentAllowanceFactor = 8
 
 // WindowConfig describes a Window.
 type WindowConfig struct {
@@ -49,11 +50,11 @@ type Window struct {
 type Flow struct {
 	// MayProceed is notified when a failed TryAcquire is worth repeating.
 	MayProceed task.Signal
-	// IsResending raises the allowance by resendAllowanceFactor. Only the caller of TryAcquire accesses it.
-	IsResending   bool
-	inFlightBytes int64
-	isActive      bool
-	queueElement  *list.Element // Nil unless the flow waits.
+	// IsResending and IsLive raise the allowance by urgentAllowanceFactor. Only the caller of TryAcquire accesses them.
+	IsResending, IsLive bool
+	inFlightBytes       int64
+	isActive            bool
+	queueElement        *list.Element // Nil unless the flow waits.
 	// missingBytes is the size of the waiting portion, minus the deficit that the rounds have granted.
 	missingBytes int64
 }
@@ -88,8 +89,9 @@ func (w *Window) TryAcquire(f *Flow, sizeBytes int64) (granted Grant, ok bool) {
 		w.activeCount++
 	}
 	w.sample.demandBytes = max(w.sample.demandBytes, w.inFlightBytes+sizeBytes)
-	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(sizeBytes, f.IsResending)
+	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(f, sizeBytes)
 	if isExcess && !w.joinQueue(f, sizeBytes) {
+		w.sample.hasWaitingFlow = true
 		return Grant{}, false
 	}
 
@@ -101,7 +103,7 @@ func (w *Window) TryAcquire(f *Flow, sizeBytes int64) (granted Grant, ok bool) {
 	}
 	if granted.isSample {
 		w.isSampling, w.sampleStart = true, w.controller.scheduler.Now()
-		w.sample = delaySample{earlierBytes: w.inFlightBytes - sizeBytes, demandBytes: w.inFlightBytes}
+		w.sample = delaySample{earlierBytes: w.inFlightBytes - sizeBytes, demandBytes: w.inFlightBytes, hasWaitingFlow: w.waiting.Len() > 0}
 	}
 	w.leaveQueue(f)
 	return granted, true
@@ -130,16 +132,15 @@ func (w *Window) selectNext() *Flow {
 	return nil
 }
 
-// getShareBytes returns the share of a flow whose next portion has sizeBytes. A large mutation has no allowance.
+// getShareBytes returns the share of f, whose next portion has sizeBytes. A mutation of over half of the allowance has none.
 // All allowances take at most half of the journal's own limit, at which producers would wait in no order.
-func (w *Window) getShareBytes(sizeBytes int64, isResending bool) int64 {
-	shareBytes := w.sizer.windowBytes / w.activeCount
-	if sizeBytes > w.portionBytes.Load() {
-		return shareBytes
+func (w *Window) getShareBytes(f *Flow, sizeBytes int64) int64 {
+	shareBytes, allowanceBytes := w.sizer.windowBytes/w.activeCount, w.sizer.allowanceBytes
+	if f.IsResending || f.IsLive {
+		allowanceBytes *= urgentAllowanceFactor
 	}
-	allowanceBytes := w.sizer.allowanceBytes
-	if isResending {
-		allowanceBytes *= resendAllowanceFactor
+	if sizeBytes > allowanceBytes/2 {
+		return shareBytes
 	}
 	return max(shareBytes, min(allowanceBytes, w.config.MaxBytes/2/w.activeCount))
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -99,6 +100,40 @@ func TestGreedyProducersShareTheDiskWithoutStallingLightOnes(t *testing.T) {
 			require.Less(t, spread, 4.0)
 		})
 	}
+}
+
+// The collectors are those of a node that has 25,000 streams, each with six frames in a call.
+func TestLiveFramesKeepUpAfterTheRoundTripRises(t *testing.T) {
+	const period, riseAt, longDelay = 50 * time.Millisecond, 5 * time.Second, 60 * time.Millisecond
+	loop := virtual.NewLoop(1)
+	scheduler := loop.NewProcess("node").GetScheduler()
+	w := newTestWindow(scheduler, 16)
+	var maxDelay time.Duration
+	for index := range 31 {
+		sizeBytes := int64(89_000 * math.Pow(0.86, float64(index)))
+		scheduler.Go(func() {
+			f := NewFlow()
+			f.IsLive = true
+			for dueAt := period * time.Duration(index) / 31; dueAt < 3*riseAt; dueAt += period {
+				scheduler.Sleep(context.Background(), dueAt-loop.Now())
+				granted, ok := w.TryAcquire(f, sizeBytes)
+				for ; !ok; granted, ok = w.TryAcquire(f, sizeBytes) {
+					scheduler.Wait(context.Background(), f.MayProceed)
+				}
+				delay := longDelay
+				if loop.Now() < riseAt {
+					delay = 6 * time.Millisecond
+				}
+				scheduler.AfterFunc(delay, func() {
+					w.Release(granted)
+					maxDelay = max(maxDelay, loop.Now()-dueAt)
+				})
+			}
+		})
+	}
+	require.NoError(t, loop.Run())
+	require.Equal(t, longDelay, maxDelay)
+	require.Greater(t, w.sizer.baseDelay, longDelay-targetQueueDelay, "the longer round trip must not count as congestion")
 }
 
 func TestFlowThatStopsWaitingPassesItsTurnOn(t *testing.T) {

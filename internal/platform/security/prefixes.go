@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -91,4 +92,23 @@ func (p Prefixes) CheckChange(stream series.Stream) error {
 			"a token with prefixes changes a stream only by a name from which its ID derives, and %s does not derive from %.256q", stream.ID, stream.Name)
 	}
 	return p.CheckName(stream.Name)
+}
+
+// CheckWrite is CheckChange for a request that can store the tags of stream. Those must select no status stream outside p,
+// because an expiry reads that one without the token, and the statistics that it keeps would reveal the flags.
+func (p Prefixes) CheckWrite(stream series.Stream) error {
+	err := p.CheckChange(stream)
+	if err != nil || len(p) == 0 {
+		return err
+	}
+	if name := stream.Tags["status_stream"]; name != "" && name != statusname.None {
+		err = p.CheckChange(series.Named(name))
+	}
+	if column := stream.Tags[statusname.ColumnTag]; column != "" && err == nil {
+		err = p.CheckChange(series.Named(stream.BaseName() + "/" + column))
+	}
+	if err != nil {
+		return series.AsError(err).WithPrefix("the tags of %.256q select a status stream", stream.Name)
+	}
+	return nil
 }

@@ -23,8 +23,8 @@ type guardedListener struct {
 	pool   *anonymousPool
 }
 
-// NewGuardedListener is NewTLSListener for a handler that calls MarkAuthenticated. Until
-// then, a connection has little memory and time, and is the first to be closed for a new one.
+// NewGuardedListener is tls.NewListener with the fast path for framed streams. Until its handler calls
+// MarkAuthenticated, a connection has little memory and time, and is the first to be closed for a new one.
 func NewGuardedListener(listener net.Listener, config *tls.Config) net.Listener {
 	return &guardedListener{listener, limitHandshakes(config), newAnonymousPool(maxAnonymousConnections)}
 }

@@ -26,6 +26,11 @@ func GetClientRoundTrip(ctx context.Context) time.Duration {
 // getClientConnection returns the connection below TLS, or nil.
 func getClientConnection(ctx context.Context) net.Conn {
 	conn, _ := ctx.Value(connectionKey{}).(net.Conn)
+	return unwrapTLS(conn)
+}
+
+// unwrapTLS returns the connection below TLS, or conn if it has no TLS.
+func unwrapTLS(conn net.Conn) net.Conn {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}

@@ -31,7 +31,7 @@ func TestServerSignsNoHandshakeThatItsClientHasAbandoned(t *testing.T) {
 	}
 	listener, err := ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
-	listener = NewTLSListener(listener, config)
+	listener = newTLSListener(listener, config)
 	defer listener.Close()
 
 	for range runtime.GOMAXPROCS(0) + 1 { // More than the permits, which each failure must return.

@@ -30,13 +30,15 @@ const maxIdleConnections = 4096
 // Dialer holds the credentials with which a process reaches servers. An
 // address is host:port.
 type Dialer struct {
-	tlsConfig    *tls.Config
-	token        string
-	pool         *http.Transport
-	handshakes   *handshakePool
-	multiplexer  *multiplexer
-	getClusterID func() uint64
-	isGateway    bool
+	tlsConfig   *tls.Config
+	token       string
+	pool        *http.Transport
+	handshakes  *handshakePool
+	multiplexer *multiplexer
+	// urgentMultiplexer has a second connection to each server.
+	urgentMultiplexer *multiplexer
+	getClusterID      func() uint64
+	isGateway         bool
 	// observeMismatch may be nil.
 	observeMismatch MismatchObserver
 
@@ -49,6 +51,7 @@ func NewDialer(tlsConfig *tls.Config, token string) *Dialer {
 	d := &Dialer{tlsConfig: tlsConfig, token: token, getClusterID: func() uint64 { return 0 }}
 	d.handshakes = &handshakePool{config: tlsConfig, unused: map[string][]*handshake{}}
 	d.multiplexer = &multiplexer{dialer: d, connections: map[string]*sharedConnection{}}
+	d.urgentMultiplexer = &multiplexer{dialer: d, connections: map[string]*sharedConnection{}}
 	d.pool = &http.Transport{
 		DialContext:         dialDefault,
 		MaxIdleConnsPerHost: maxIdleConnections,
@@ -112,8 +115,12 @@ func (d *Dialer) Do(request *http.Request) (*http.Response, error) {
 	response, err := sendRequest(d.pool, request)
 	if err == nil {
 		d.reportMismatch(request.URL.Host, response)
+		err = captureBody(request.Context(), response)
 	}
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // Close closes the idle connections.
@@ -121,6 +128,7 @@ func (d *Dialer) Close() {
 	d.pool.CloseIdleConnections()
 	d.handshakes.closeAbandoned()
 	d.multiplexer.closeIdleConnections()
+	d.urgentMultiplexer.closeIdleConnections()
 	for _, forwarding := range d.forwardingDialers.Range {
 		forwarding.(*Dialer).Close()
 	}

@@ -93,7 +93,7 @@ func (s *pipeServer) Close() error {
 func (*pipeServer) Addr() net.Addr { return new(net.TCPAddr) }
 
 func (s *pipeServer) startServing(ctx context.Context, handler http.Handler) {
-	go func() { _ = Serve(ctx, NewTLSListener(s, s.config), handler) }()
+	go func() { _ = Serve(ctx, newTLSListener(s, s.config), handler) }()
 }
 
 // sendGet sends a request with do, which is a method Do.

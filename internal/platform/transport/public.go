@@ -95,6 +95,7 @@ func (r *timedResponse) Write(data []byte) (writtenBytes int, err error) {
 		r.startLease.ShrinkTo(0)
 		r.startLease = nil
 	}
+	declareLength(r.Header(), len(data))
 	if len(data) <= budget.MinBufferBytes {
 		return r.ResponseWriter.Write(data)
 	}

@@ -39,7 +39,10 @@ func (generatedCodec) Unmarshal(encoded []byte, value any) error {
 	return pb.Unmarshal(encoded, message)
 }
 
-var clientOptions = []connect.ClientOption{connect.WithCodec(generatedCodec{}), connect.WithAcceptCompression("gzip", nil, nil)}
+var clientOptions = []connect.ClientOption{
+	connect.WithCodec(generatedCodec{}), connect.WithAcceptCompression("gzip", nil, nil),
+	connect.WithInterceptors(connect.UnaryInterceptorFunc(decodeCapturedBody)),
+}
 
 // NewClient returns an RPC client for the server at address. construct is a
 // constructor from package pbconnect.
@@ -51,6 +54,11 @@ func NewClient[T any](dialer *Dialer, address string, construct func(connect.HTT
 // They share a connection, so a large response or a lost packet delays all of them.
 func NewMultiplexedClient[T any](dialer *Dialer, address string, construct func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
 	return construct(dialer.multiplexer, dialer.URL(address), clientOptions...)
+}
+
+// NewUrgentClient is NewMultiplexedClient on another connection, for small responses that must not wait behind large ones.
+func NewUrgentClient[T any](dialer *Dialer, address string, construct func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
+	return construct(dialer.urgentMultiplexer, dialer.URL(address), clientOptions...)
 }
 
 // HandlerOptions returns the options of every RPC handler. A *series.Error that

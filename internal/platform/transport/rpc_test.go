@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +40,43 @@ func TestExpiredDeadlineHasItsStatusCodeAndStaysRetryable(t *testing.T) {
 	_, err := service.ListStreams(t.Context(), &pb.ListStreamsRequest{})
 	if connect.CodeOf(err) != connect.CodeDeadlineExceeded || !series.HasCode(FromRPCError(err), series.CodeUnavailable) {
 		t.Fatalf("ListStreams returned %v, expected deadline_exceeded with the detail unavailable", err)
+	}
+}
+
+// blockService answers with one block, which repeats the byte PageBytes%256 that many times.
+type blockService struct {
+	pbconnect.UnimplementedQueryServiceHandler
+}
+
+func (blockService) Query(_ context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
+	block := bytes.Repeat([]byte{byte(request.PageBytes)}, int(request.PageBytes))
+	return &pb.QueryResponse{Pages: []*pb.Page{{Chunks: []*pb.Chunk{{Block: block}}}}}, nil
+}
+
+func TestLargeResponsesDeclareTheirLengthAndShareNoMemory(t *testing.T) {
+	_, handler := NewCallLimiter()(pbconnect.NewQueryServiceHandler(blockService{}, PublicHandlerOptions()))
+	declaresLength := make(chan bool, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(response, request)
+		declaresLength <- response.Header().Get("Content-Length") != ""
+	}))
+	defer server.Close()
+	service := NewClient(NewDialer(nil, ""), server.Listener.Addr().String(), pbconnect.NewQueryServiceClient)
+	blocks := map[int][]byte{}
+	for _, sizeBytes := range []int{1, 4*minCapturedBytes + 2, minCapturedBytes + 3} {
+		response, err := service.Query(t.Context(), &pb.QueryRequest{PageBytes: uint32(sizeBytes)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, expected := <-declaresLength, sizeBytes >= minCapturedBytes; actual != expected {
+			t.Errorf("sizeBytes=%d: declaresLength=%t, expected %t", sizeBytes, actual, expected)
+		}
+		blocks[sizeBytes] = response.Pages[0].Chunks[0].Block
+	}
+	for sizeBytes, block := range blocks {
+		if !bytes.Equal(block, bytes.Repeat([]byte{byte(sizeBytes)}, sizeBytes)) {
+			t.Errorf("the block with sizeBytes=%d differs", sizeBytes)
+		}
 	}
 }
 

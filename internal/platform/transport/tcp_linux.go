@@ -22,6 +22,15 @@ func shortenRetransmissions(_, _ string, raw syscall.RawConn) error {
 	})
 }
 
+// setUserTimeout makes conn fail with ETIMEDOUT once sent data has been unacknowledged for timeout, unless that is 0. It has no effect unless conn is TCP.
+func setUserTimeout(conn net.Conn, timeout time.Duration) {
+	if raw := findRawConn(conn); raw != nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		})
+	}
+}
+
 // isClosedByPeer reports whether the end of the input of conn has arrived, even behind unread bytes. It is false unless conn is TCP.
 func isClosedByPeer(conn net.Conn) (isClosed bool) {
 	if raw := findRawConn(conn); raw != nil {

@@ -11,6 +11,9 @@ import (
 // shortenRetransmissions has an effect only on Linux.
 func shortenRetransmissions(_, _ string, _ syscall.RawConn) error { return nil }
 
+// setUserTimeout needs TCP_USER_TIMEOUT, which only Linux has.
+func setUserTimeout(net.Conn, time.Duration) {}
+
 // isClosedByPeer needs POLLRDHUP, which only Linux has.
 func isClosedByPeer(net.Conn) bool { return false }
 

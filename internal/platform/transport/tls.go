@@ -94,18 +94,3 @@ func attachRecordConn(conn net.Conn) (*Conn, error) {
 	records.framed.Store(framed)
 	return framed, nil
 }
-
-type recordListener struct{ net.Listener }
-
-func (l recordListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &recordConn{Conn: conn}, nil
-}
-
-// NewTLSListener is tls.NewListener with the fast path for framed streams.
-func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
-	return tls.NewListener(recordListener{listener}, limitHandshakes(config))
-}

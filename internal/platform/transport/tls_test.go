@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ func dialEcho(t testing.TB, usesTLS bool, mayStart <-chan struct{}) *Conn {
 		if credentials, err = security.OpenLocalCredentials(t.TempDir()); err != nil {
 			t.Fatal(err)
 		}
-		listener = NewTLSListener(listener, credentials.Identity.NewServerConfig())
+		listener = newTLSListener(listener, credentials.Identity.NewServerConfig())
 	}
 	go func() {
 		_ = Serve(t.Context(), listener, FramedHandler(func(_ context.Context, conn *Conn) {
@@ -79,4 +80,19 @@ func BenchmarkFramedRoundTrip(b *testing.B) {
 			}
 		})
 	}
+}
+
+type recordListener struct{ net.Listener }
+
+func (l recordListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &recordConn{Conn: conn}, nil
+}
+
+// newTLSListener is NewGuardedListener without the limits on anonymous connections.
+func newTLSListener(listener net.Listener, config *tls.Config) net.Listener {
+	return tls.NewListener(recordListener{listener}, limitHandshakes(config))
 }

@@ -94,6 +94,8 @@ func (p Policy) findToken(secret string) (security.Token, error) {
 		return token, nil
 	case p.Cluster != nil && state == nil:
 		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because it has not read the config store yet")
+	case state != nil && !state.IsUsed(): // Coordinators that have lost their disks create such a state.
+		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because the config store is new or awaits a restore")
 	default:
 		return token, errUnknownToken
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -42,4 +43,16 @@ func TestTokensFailClosedAndRetryablyWithoutTheirFile(t *testing.T) {
 		time.Sleep(2 * security.ReloadInterval)
 		require.Equal(t, http.StatusOK, getStatus(policy, write))
 	})
+}
+
+// Coordinators that have lost their disks create such a state, and a restore then returns the stored tokens.
+func TestUnknownTokenIsRetryableInAnUnusedCluster(t *testing.T) {
+	local, err := security.OpenLocalCredentials(t.TempDir())
+	require.NoError(t, err)
+	state := cluster.NewState(1, 1)
+	policy := Policy{Identity: local.Identity, Tokens: local.Tokens, Cluster: &fixedMirror{state: state}}
+	write := newRequest("POST /v1/write", "Authorization", "Bearer stored")
+	require.Equal(t, http.StatusServiceUnavailable, getStatus(policy, write))
+	state.Ranges[0].Epoch = 1
+	require.Equal(t, http.StatusUnauthorized, getStatus(policy, write))
 }

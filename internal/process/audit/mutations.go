@@ -25,6 +25,7 @@ type WriteAuthorizer struct {
 // CheckPermission refuses a kind of mutation for which the caller lacks the scope on one of streams.
 func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind, streams []*pb.Stream) (err error) {
 	var prefixes security.Prefixes
+	checkStream := security.Prefixes.CheckWrite
 	switch {
 	case kind == pb.Mutation_KIND_UPDATE_TAGS:
 		prefixes, err = a.Caller.FindReadablePrefixes(security.ScopeWrite)
@@ -32,9 +33,10 @@ func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind, streams []*pb.S
 		prefixes, err = a.Caller.FindPrefixes(security.ScopeWrite)
 	default:
 		prefixes, err = a.Caller.FindPrefixes(security.ScopeDelete)
+		checkStream = security.Prefixes.CheckChange // A deletion stores no tag.
 	}
 	for index := 0; index < len(streams) && len(prefixes) > 0 && err == nil; index++ {
-		err = prefixes.CheckChange(streams[index].ToSeries())
+		err = checkStream(prefixes, streams[index].ToSeries())
 	}
 	if err != nil {
 		a.Log.RecordRefusal(a.Caller, "mutation "+kind.String(), err)

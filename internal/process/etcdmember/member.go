@@ -74,6 +74,9 @@ const (
 	retryDelay         = 20 * time.Millisecond
 )
 
+// errMemberStopped means that etcd has stopped by itself, as it does when it learns of its removal.
+var errMemberStopped = errors.New("the etcd member stopped")
+
 // starter holds what a member needs until its etcd runs.
 type starter struct {
 	Config
@@ -124,10 +127,10 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	config.supervisor.setServer(s, member.Server)
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		err := errors.New("the etcd member stopped")
+		err := errMemberStopped
 		select {
 		case cause := <-member.Err():
-			err = errors.Join(err, cause)
+			err = fmt.Errorf("a listener of the etcd member failed: %w", cause)
 		case <-member.Server.StopNotify():
 		}
 		cancel(err)
@@ -207,7 +210,7 @@ func newSettings(ctx context.Context, config Config, policy access.Policy) (*emb
 	// Each member applies its own limit to the log, so one that depended on --peers would let their memberships diverge.
 	settings.MaxLearners = math.MaxInt32
 	settings.EnableGRPCGateway = false
-	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuseOutdatedJoin)}
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuseOutdatedJoin, config.supervisor.refuseUntilJoined)}
 	settings.PeerTLSInfo = config.peerTLS
 	logger, err := newLogger()
 	if err != nil {

@@ -4,6 +4,7 @@ package etcdmember
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/test/clustertest/proxy"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -86,6 +88,23 @@ func TestLeaderWhoseMessagesAreLateIsReplacedUnlessAllDisksAreSlow(t *testing.T)
 	require.Never(t, members[0].isDeposed, 2*testReadTimeout, retryDelay)
 	setSyncDelays(0)
 	require.Eventually(t, members[0].isDeposed, 45*time.Second, retryDelay)
+}
+
+// The coordinators seal a node once reachVoters returns true, although a takeover also needs a commit.
+func TestKnownIssueVotersWithHungDisksCountAsAMajority(t *testing.T) {
+	t.Parallel()
+	members := startTestMembers(t, testElectionTimeout)
+	for _, member := range members[1:] {
+		member.syncDelay.Store(int64(slowRequestTimeout))
+	}
+	time.Sleep(syncSampleCount * syncProbeInterval) // Their meters then report the hung probe.
+	var err error
+	for deadline := time.Now().Add(45 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(retryDelay) {
+		if members[0].reachVoters(t.Context()) {
+			err = errors.New("two of three voters have hung disks, but count as a majority")
+		}
+	}
+	expectedfailure.RequireFailure(t, err, "count as a majority")
 }
 
 func TestExitOfTheLeaderNeedsTheAgreementOfAMajority(t *testing.T) {

@@ -1,11 +1,18 @@
 package etcdmember
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -16,8 +23,8 @@ import (
 // promotionsHeader has the lineage of a member in each response at its peer address, as JSON. It is absent without a promotion.
 const promotionsHeader = "X-Phasordb-Promotions"
 
-// promotedPeerTimeout covers several probes, because one can time out on a busy host.
-const promotedPeerTimeout = 5 * time.Second
+// supersessionProbeInterval separates the probes of a promoted member that no other has joined yet.
+const supersessionProbeInterval = 2 * time.Second
 
 func (v *supervisor) getRecord() (_ promotionRecord, isPromoted bool) {
 	if v == nil {
@@ -52,7 +59,9 @@ func (v *supervisor) discountOtherLineages(self string, peers map[string]*peerSt
 	record, _ := v.getRecord()
 	result := maps.Clone(peers)
 	own := *peers[self]
-	own.Promotions = record.Promotions
+	if own.Promotions = record.Promotions; record.isSuperseded(peers) {
+		own.Promotions = own.Promotions[:len(own.Promotions)-1] // That promotion has served no client.
+	}
 	result[self] = &own
 	var continuations []lineage.Promotions
 	for _, peer := range result {
@@ -97,24 +106,49 @@ func (v *supervisor) recordJoin(own *peerState) error {
 	return v.saveRecord(promotionRecord{Promotions: own.Promotions})
 }
 
-// hasPromotedPeer reports whether a promotion without this member explains the end of its etcd.
-func (v *supervisor) hasPromotedPeer(ctx context.Context) bool {
-	v.mutex.Lock()
-	running, own := v.running, v.record.Promotions
-	v.mutex.Unlock()
-	if running == nil {
+// isOnlyPromotedVoter reports whether no survivor has joined this promoted member yet. Until then, a repeated
+// promotion can count all others and continue without it, so it must serve nothing that this would contradict.
+func (v *supervisor) isOnlyPromotedVoter() bool {
+	if v == nil || len(v.config.Peers) <= 2 { // One of two members continues alone.
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, promotedPeerTimeout)
-	defer cancel()
-	for hasSilentPeer := true; hasSilentPeer && task.System.Sleep(ctx, retryDelay); {
-		hasSilentPeer = false
-		for _, peer := range running.probePeers(ctx, diskState{}) {
-			if peer != nil && peer.Promotions.Compare(own) == lineage.Descendant {
-				return true
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.isPromoted && (v.server == nil || len(listVoters(v.server.Cluster().Members()).Voters) < 2)
+}
+
+// refuseUntilJoined lets the only voter of a promotion answer no read and no transaction, other than those of a join.
+func (v *supervisor) refuseUntilJoined(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	_, usesState := request.(*etcdserverpb.RangeRequest)
+	if transaction, isTransaction := request.(*etcdserverpb.TxnRequest); isTransaction {
+		usesState = len(transaction.Success) == 0 || !bytes.HasPrefix(transaction.Success[0].GetRequestRange().GetKey(), []byte(removedKeyPrefix))
+	}
+	if usesState && v.isOnlyPromotedVoter() {
+		return nil, status.Error(codes.Unavailable, "the promoted etcd member waits until another coordinator has joined it")
+	}
+	return handle(ctx, request)
+}
+
+// waitForSecondVoter returns errMemberStopped if another promotion has continued without this member.
+func (v *supervisor) waitForSecondVoter(ctx context.Context, running *starter) error {
+	for nextProbe := time.Now().Add(supersessionProbeInterval); v.isOnlyPromotedVoter(); {
+		if time.Now().After(nextProbe) {
+			if record, _ := v.getRecord(); record.isSuperseded(running.probePeers(ctx, diskState{})) {
+				return errMemberStopped
 			}
-			hasSilentPeer = hasSilentPeer || peer == nil
+			nextProbe = time.Now().Add(supersessionProbeInterval)
+		}
+		if !task.System.Sleep(ctx, retryDelay) {
+			return context.Cause(ctx)
 		}
 	}
-	return false
+	return nil
+}
+
+// isSuperseded reports whether the last promotion of this member never got a second voter, while that of one of peers did.
+func (r promotionRecord) isSuperseded(peers map[string]*peerState) bool {
+	isUnfinished := len(r.Promotions) > 0 && r.Promotions[len(r.Promotions)-1] == r.Fence
+	return isUnfinished && slices.ContainsFunc(slices.Collect(maps.Values(peers)), func(peer *peerState) bool {
+		return peer != nil && peer.IsVoter && countVoters(peer.Members) > 1 && peer.Promotions.Compare(r.Promotions) == lineage.Diverged
+	})
 }

@@ -149,5 +149,30 @@ func (v *supervisor) serveWaiting(ctx context.Context, listener net.Listener) {
 	server := grpc.NewServer(options...)
 	v.registerService(server)
 	defer context.AfterFunc(ctx, server.Stop)()
-	_ = server.Serve(listener) // It closes the listener.
+	_ = server.Serve(closingListener{listener, ctx}) // It closes the listener.
+}
+
+// closingListener closes its connections when its context ends. grpc.Server.Stop
+// would wait for 2 minutes for one that sends nothing, such as that of a paused server.
+type closingListener struct {
+	net.Listener
+	lifetime context.Context
+}
+
+func (l closingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return closingConnection{conn, context.AfterFunc(l.lifetime, func() { _ = conn.Close() })}, nil
+}
+
+type closingConnection struct {
+	net.Conn
+	cancelClose func() bool
+}
+
+func (c closingConnection) Close() error {
+	c.cancelClose()
+	return c.Conn.Close()
 }

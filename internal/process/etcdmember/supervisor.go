@@ -43,7 +43,7 @@ type supervisor struct {
 	server  *etcdserver.EtcdServer
 	// hasVoted is pb.CoordinatorReport.HasVoted.
 	hasVoted bool
-	// isPromoted lets the member resume from its fenced disk. It does not outlast the process.
+	// isPromoted lets the member resume from its fenced disk, until a second voter has joined. It does not outlast the process.
 	isPromoted bool
 	// acceptedPromotion is the ID of the second step that is queued or has succeeded since the last fence, or 0.
 	acceptedPromotion uint64
@@ -107,21 +107,21 @@ func (v *supervisor) runMember(ctx context.Context, isVoter task.Signal, stopReq
 		defer close(isStarted)
 		stopMember, err := Start(memberContext, v.config, v.policy, func(err error) { failures <- err })
 		if err == nil {
-			stop, err = stopMember, v.recordVoter(memberContext)
+			stop = stopMember
+			isVoter.Notify()
+			err = v.recordVoter(memberContext)
 		}
 		if err != nil {
 			failures <- err
-			return
 		}
-		isVoter.Notify()
 	}()
 	var err error
 	select {
 	case <-stopRequested:
 	case step = <-v.steps:
 	case err = <-failures:
-		if v.hasPromotedPeer(ctx) {
-			slog.Warn("the other coordinators were promoted without this one, which now joins them")
+		if errors.Is(err, errMemberStopped) {
+			slog.Warn("the etcd member has stopped, as after a promotion without it, and starts again")
 			step = func() error { return nil }
 		}
 	}
@@ -134,10 +134,10 @@ func (v *supervisor) runMember(ctx context.Context, isVoter task.Signal, stopReq
 	return step, err
 }
 
-// recordVoter first applies every entry that was committed before this member counted as a voter.
+// recordVoter first applies every entry that was committed before this member counted as a voter. It ends the fence of a promoted member.
 func (v *supervisor) recordVoter(ctx context.Context) error {
 	v.mutex.Lock()
-	server := v.server
+	running, server := v.running, v.server
 	v.mutex.Unlock()
 	go func() {
 		for ctx.Err() == nil {
@@ -150,9 +150,12 @@ func (v *supervisor) recordVoter(ctx context.Context) error {
 			task.System.Sleep(ctx, retryDelay)
 		}
 	}()
+	err := v.waitForSecondVoter(ctx, running)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.isPromoted = false
+	if v.isPromoted = false; err != nil {
+		return err
+	}
 	return v.saveRecord(promotionRecord{Promotions: v.record.Promotions})
 }
 

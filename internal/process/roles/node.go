@@ -159,7 +159,7 @@ func newPeers(env *server.Environment, ownAddress string) *query.Peers {
 	return &query.Peers{
 		Scheduler: task.System, ConfigStore: env.Config, Address: ownAddress,
 		Connect: func(address string) source.Owner {
-			return transport.NewClient(env.Dialer, address, pbconnect.NewQueryServiceClient)
+			return transport.NewFailFastClient(env.Dialer, address, pbconnect.NewQueryServiceClient)
 		},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 
 	"connectrpc.com/connect"
 
@@ -19,7 +20,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/replica"
 )
 
-// RunReplica runs a journal replica on dataDirectory. It sets config.Address and config.Location.
+// RunReplica runs a journal replica on dataDirectory. It sets config.Address, config.Location and config.ProcessorCount.
 func RunReplica(ctx context.Context, env *server.Environment, dataDirectory string, config replica.Config) error {
 	directory, err := vfs.OpenDirectory(dataDirectory)
 	if err != nil {
@@ -28,6 +29,7 @@ func RunReplica(ctx context.Context, env *server.Environment, dataDirectory stri
 	defer directory.Close()
 	config.Address = env.Address
 	config.Location = env.Location
+	config.ProcessorCount = runtime.GOMAXPROCS(0)
 	component := replica.New(replica.Dependencies{
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Directory: directory,
 	}, config)

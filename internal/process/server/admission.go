@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 )
@@ -73,6 +74,9 @@ func (r *chargedResponse) addCost(cost time.Duration) {
 }
 
 func (r *chargedResponse) Write(data []byte) (int, error) {
+	if r.Header().Get("Content-Type") == table.Formats["arrow"].MediaType { // Its points are decoded in slots, and then sent as they are.
+		r.byteCost = admission.CopiedByteCost
+	}
 	r.addCost(time.Duration(len(data)) * r.byteCost)
 	return r.ResponseWriter.Write(data)
 }

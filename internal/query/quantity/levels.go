@@ -13,10 +13,53 @@ import (
 // edgeLevelCount is the number of levels whose median is the level at one end of the interval. It outvotes one outlier.
 const edgeLevelCount = 3
 
+// minSteadyMargin is a distance between a relative threshold and 1 that rounding errors cannot cover.
+const minSteadyMargin = 1e-6
+
 // divideInterval returns up to NominalWindowCount equal windows that cover exactly interval.
 func divideInterval(interval series.Interval) WindowGrid {
 	length := max(uint64(interval.End-interval.Start), 1)
 	return WindowGrid{Interval: interval, Width: time.Duration((length-1)/NominalWindowCount + 1)}
+}
+
+// loadLevels sets s.levels and s.steadyLevels, and needs s.totals. The levels of a stream cost a leaf at each of their bounds.
+func (s *Search) loadLevels(ctx context.Context) error {
+	s.levels, s.steadyLevels = make([][]series.Window, len(s.Quantities)), make([]float64, len(s.Quantities))
+	var indexes []int
+	for index := range s.Quantities {
+		if s.steadyLevels[index] = s.findSteadyLevel(index); s.steadyLevels[index] == 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	grid := divideInterval(s.Interval)
+	levels, err := s.Reader.Source.WindowsMany(ctx, s.listStoredIDs(indexes), grid.Interval, grid.Width)
+	for position, windows := range levels {
+		s.levels[indexes[position]] = windows
+	}
+	return err
+}
+
+// findSteadyLevel returns the mean of a quantity whose extremes are so close that no result of estimateNominal
+// could give it an excursion or an error. The median then appears in no result. For any other quantity, it returns 0.
+func (s *Search) findSteadyLevel(index int) float64 {
+	searched, threshold := s.Quantities[index], s.Threshold
+	stored, calibration := searched.splitCalibration()
+	margin := threshold.Value - 1
+	if threshold.Below {
+		margin = -margin
+	}
+	if stored == nil || s.Reader.Resampling != nil || len(s.totals[index]) != 1 || s.Excluded.GetUpperBound(stored) > 0 || !(margin >= minSteadyMargin) {
+		return 0
+	}
+	totals := calibration.ConvertWindows(slices.Clone(s.totals[index]))
+	if total := totals[0]; total.Count == 0 || !isValidBase(total.Min) || !isValidBase(total.Mean) || total.Max/total.Min-1 > min(margin, 1)/2 {
+		return 0
+	}
+	tagged, err := ParseNominal(searched.Stream)
+	if threshold.Value *= tagged; err == nil && hasMatch(totals, threshold) {
+		return 0
+	}
+	return totals[0].Mean
 }
 
 // estimateNominal returns the normal level of searched, or NaN if it has no positive value.

@@ -79,7 +79,7 @@ func (f *meanFilter) addSample(next *neighborhood, followsGap bool) {
 	for index := range f.sums {
 		f.sums[index].touchesGap = f.sums[index].touchesGap || followsGap
 	}
-	rowTimes := f.findRowTimes(next)
+	rowTimes := f.appendRowTimes(make([]int64, 0, 2), next)
 	if len(rowTimes) == 0 {
 		return
 	}
@@ -96,22 +96,25 @@ func (f *meanFilter) addSample(next *neighborhood, followsGap bool) {
 	f.interior = series.Interval{Start: lastTime - reach, End: lastTime + reach}
 }
 
-// findRowTimes returns the row of a point, or both rows if it is midway. It returns none at the limits of the times.
-func (f *meanFilter) findRowTimes(next *neighborhood) []int64 {
+// appendRowTimes appends the row of a point, or both rows if it is midway. It appends none at the limits of the times.
+func (f *meanFilter) appendRowTimes(rowTimes []int64, next *neighborhood) []int64 {
+	if pointTime := next.Times[next.index]; len(f.sums) > 0 && pointTime >= f.interior.Start && pointTime < f.interior.End {
+		return append(rowTimes, f.sums[len(f.sums)-1].time)
+	}
 	halfPeriods, period := f.rate.doubleRate(), f.rate.getPeriod()
 	pointTime := next.restoreRoundedTime(halfPeriods)
 	if limit := maxSampleTime - 2*int64(period); pointTime < -limit || pointTime > limit {
-		return nil
+		return rowTimes
 	}
 	after, gridTime := f.rate.findNextTime(pointTime), halfPeriods.findNextTime(pointTime)
 	if gridTime == after {
-		return []int64{after}
+		return append(rowTimes, after)
 	}
 	before := f.rate.findNextTime(after - int64(1.5*period))
 	if gridTime == pointTime {
-		return []int64{before, after}
+		return append(rowTimes, before, after)
 	}
-	return []int64{before}
+	return append(rowTimes, before)
 }
 
 // closeRows is called for a row of the latest sample only if a gap follows that.

@@ -133,15 +133,48 @@ func newUncheckedWarning(stream series.Stream, reason string) series.Warning {
 	return series.Warning{Code: series.WarningFlaggedSamples, Name: stream.Name, Message: message}
 }
 
+// getUsualStatusName returns the first possible name of the status stream of stream, in two parts, unless its tags select another.
+func getUsualStatusName(stream series.Stream) (prefix, lastPart string, isUsual bool) {
+	if stream.Tags["status_stream"] != "" || hasStatusColumn(stream) {
+		return "", "", false
+	}
+	prefix, lastPart = statusname.GetFirstCandidate(stream.BaseName(), stream.Tags["unit"])
+	return prefix, lastPart, true
+}
+
+// GroupByDevice returns the first of streams for each usual name of a status stream, and every stream without one.
+// siblings has the indexes of the other streams for each of those. If the first HasUsualStatus, they have the same status stream.
+func GroupByDevice(streams []series.Stream) (first []series.Stream, siblings [][]int) {
+	positionByPrefix := map[string]int{}
+	for index, stream := range streams {
+		prefix, lastPart, isUsual := getUsualStatusName(stream)
+		if position, isListed := positionByPrefix[prefix]; isUsual && isListed {
+			siblings[position] = append(siblings[position], index)
+			continue
+		}
+		if isUsual && stream.Name[min(len(prefix), len(stream.Name)):] != lastPart { // A status stream has none itself.
+			positionByPrefix[prefix] = len(first)
+		}
+		first, siblings = append(first, stream), append(siblings, nil)
+	}
+	return first, siblings
+}
+
+// HasUsualStatus reports whether the status stream of a stored stream has its first possible name.
+func (q *Quantity) HasUsualStatus() bool {
+	prefix, lastPart, isUsual := getUsualStatusName(q.inputs[0].stream)
+	return isUsual && q.inputs[0].status.Name == prefix+lastPart
+}
+
 // assignUsualStatuses finds the status streams that have their first possible name, with one lookup for each device. It returns the other inputs.
 func assignUsualStatuses(ctx context.Context, source Source, inputs []*input) (unresolved []*input, _ error) {
 	var candidates []series.Stream
 	positions, positionByPrefix := slices.Repeat([]int{-1}, len(inputs)), map[string]int{}
 	for index, input := range inputs {
-		if input.stream.Tags["status_stream"] != "" || hasStatusColumn(input.stream) {
+		prefix, lastPart, isUsual := getUsualStatusName(input.stream)
+		if !isUsual {
 			continue
 		}
-		prefix, lastPart := statusname.GetFirstCandidate(input.stream.BaseName(), input.stream.Tags["unit"])
 		position, isListed := positionByPrefix[prefix]
 		if !isListed {
 			position, positionByPrefix[prefix], candidates = len(candidates), len(candidates), append(candidates, source.ResolveName(prefix+lastPart))

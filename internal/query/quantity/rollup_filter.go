@@ -2,7 +2,6 @@ package quantity
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"time"
 
@@ -51,57 +50,72 @@ func (f windowFilter) addRollups(ctx context.Context, intervals []series.Interva
 
 func (f windowFilter) addAdjacentRollups(ctx context.Context, intervals []series.Interval, state *windowAggregator) error {
 	covered := series.Interval{Start: intervals[0].Start, End: min(intervals[len(intervals)-1].End, f.rollups.Span.End)}
-	for part, err := range f.reader.scanRollups(ctx, f.stored, covered) {
+	for part, err := range f.reader.Source.ScanRollups(ctx, f.stored.Stream.ID, covered) {
 		if err != nil {
 			return err
 		}
-		for index := range part.Data {
-			next := &part.Data[index]
+		var selected []rollup.Rollup
+		for _, next := range part.Data {
 			for next.First >= intervals[0].End {
 				intervals = intervals[1:]
 			}
 			if next.First >= intervals[0].Start {
-				if err := f.reader.addRollup(f.stored, next, state); err != nil {
-					return err
-				}
+				selected = append(selected, next)
 			}
 		}
-	}
-	return nil
-}
-
-// scanRollups is Source.ScanRollups. It fails if a status word excludes a time among rollups that were computed without it.
-func (r Reader) scanRollups(ctx context.Context, stored *Quantity, interval series.Interval) iter.Seq2[series.Part[[]rollup.Rollup], error] {
-	return func(yield func(series.Part[[]rollup.Rollup], error) bool) {
-		for part, err := range r.Source.ScanRollups(ctx, stored.Stream.ID, interval) {
-			if err == nil && r.StatusMask != 0 && stored.inputs[0].getColumnKey().isFiltered {
-				err = r.checkLateWords(ctx, stored, part.Data)
-			}
-			if !yield(part, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-func (r Reader) checkLateWords(ctx context.Context, stored *Quantity, rollups []rollup.Rollup) error {
-	for index := 0; index < len(rollups); index++ {
-		if rollups[index].HasStatus {
-			continue
-		}
-		start := rollups[index].First
-		for index+1 < len(rollups) && !rollups[index+1].HasStatus {
-			index++
-		}
-		grid := CoverInterval(series.Interval{Start: start, End: rollups[index].Last + 1})
-		words, err := r.Source.Windows(ctx, stored.inputs[0].status.ID, grid.Interval, grid.Width)
-		if err != nil {
+		if err := f.reader.addCheckedRollups(ctx, f.stored, selected, state); err != nil {
 			return err
-		} else if slices.ContainsFunc(words, r.mayExclude) {
-			return invalidf("the points of stream %q have expired while their status words were unknown, so their statistics need exclude_status=none", stored.Stream.Name)
 		}
 	}
 	return nil
+}
+
+// addCheckedRollups calls addRollup for each of rollups, which are in time order, unless checkWords fails.
+func (r Reader) addCheckedRollups(ctx context.Context, stored *Quantity, rollups []rollup.Rollup, state *windowAggregator) (err error) {
+	if len(rollups) > 0 && r.StatusMask == series.BadStatusMask && stored.inputs[0].getColumnKey().isFiltered {
+		err = r.checkWords(ctx, stored, rollups)
+	}
+	for index := 0; index < len(rollups) && err == nil; index++ {
+		err = r.addRollup(stored, &rollups[index], state)
+	}
+	return err
+}
+
+// checkWords fails if the present status words exclude other numbers of samples than rollups do. It reads words only where some are flagged and others are not.
+func (r Reader) checkWords(ctx context.Context, stored *Quantity, rollups []rollup.Rollup) error {
+	statusID, grid := stored.inputs[0].status.ID, CoverInterval(series.Interval{Start: rollups[0].First, End: rollups[len(rollups)-1].Last + 1})
+	words, err := r.Source.Windows(ctx, statusID, grid.Interval, grid.Width)
+	if err != nil || len(words) == 0 {
+		return err
+	}
+	keepsSample := func(kept rollup.Rollup) bool { return kept.Unflagged.Count > 0 }
+	excludesSample := func(kept rollup.Rollup) bool { return kept.Unflagged.Count < kept.Count }
+	if !r.mayExclude(words[0]) && !slices.ContainsFunc(rollups, excludesSample) || !r.mayKeep(words[0]) && !slices.ContainsFunc(rollups, keepsSample) {
+		return nil
+	}
+	if half := len(rollups) / 2; half > 0 && countPoints(words[0]) > maxScannedPoints {
+		if err := r.checkWords(ctx, stored, rollups[:half]); err != nil {
+			return err
+		}
+		return r.checkWords(ctx, stored, rollups[half:])
+	}
+	spans, counts := make([]series.Interval, len(rollups)), make([]struct{ all, flagged uint64 }, len(rollups))
+	for index := range rollups {
+		spans[index] = rollups[index].GetSpan()
+	}
+	err = Reader{Source: r.Source}.visitIntervals(ctx, FromStream(series.Stream{ID: statusID}), spans, func(index int, points series.Points) {
+		for _, word := range points.Values {
+			if counts[index].all++; series.IsFlagged(word, r.StatusMask) {
+				counts[index].flagged++
+			}
+		}
+	})
+	for index := 0; index < len(rollups) && err == nil; index++ {
+		if !rollups[index].AgreesWithWords(counts[index].all, counts[index].flagged) {
+			err = invalidf("the status words have changed since the points of stream %q expired, so their statistics need exclude_status=none", stored.Stream.Name)
+		}
+	}
+	return err
 }
 
 // addRollup adds the samples of next that r does not exclude. It fails if a rollup cannot give those of one window.

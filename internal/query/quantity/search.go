@@ -41,8 +41,10 @@ type Search struct {
 	totals [][]series.Window
 	// batched is nil for each quantity that needs a search of its own.
 	batched []*batchedSearch
-	// levels are the windows of each first input. They are set only with EstimatesNominals.
+	// levels are the windows of each first input. They are set only with EstimatesNominals, and only where steadyLevels has 0.
 	levels [][]series.Window
+	// steadyLevels has the results of findSteadyLevel.
+	steadyLevels []float64
 	// foundNominals, if not nil, has the results of findNominal that searchDiverseBatch has used, and otherwise 0.
 	foundNominals []float64
 }
@@ -115,8 +117,7 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	}
 	s.totals, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err == nil && s.EstimatesNominals {
-		grid = divideInterval(s.Interval)
-		s.levels, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
+		err = s.loadLevels(ctx)
 	}
 	if err != nil || len(ids) < minDiverseBatchCount || !s.canUseSummaries() || !s.Reader.Source.SupportsThresholds() {
 		return err
@@ -220,6 +221,8 @@ func (s *Search) findNominal(ctx context.Context, index int) (float64, error) {
 		return s.Nominals[index], nil
 	case s.levels == nil:
 		return 1, nil
+	case s.steadyLevels[index] != 0:
+		return s.steadyLevels[index], nil
 	case len(s.levels[index]) == 0:
 		return 0, errNoValues
 	}

@@ -48,9 +48,9 @@ func (r Reader) ScanWindows(ctx context.Context, q *Quantity, grid WindowGrid, m
 		if extents[0].Width > 0 {
 			expired.End = min(max(extents[0].Span.End, expired.Start), expired.End)
 			remaining.Start = expired.End
-			for part, err := range r.scanRollups(ctx, q, expired) {
-				for index := 0; index < len(part.Data) && err == nil; index++ {
-					err = r.addRollup(q, &part.Data[index], state)
+			for part, err := range r.Source.ScanRollups(ctx, q.Stream.ID, expired) {
+				if err == nil {
+					err = r.addCheckedRollups(ctx, q, part.Data, state)
 				}
 				if !yield(state.takeResults(false), err) || err != nil {
 					return

@@ -125,7 +125,7 @@ func (i *joinInput) decodeChunk(ctx context.Context) (err error) {
 	if hasUnread {
 		unread = series.Point{Time: i.points.Times[i.next], Value: i.points.Values[i.next]}
 	}
-	i.points, err = decodeChunks(ctx, i.chunks[:1], i.points)
+	i.points, err = decodeChunks(ctx, i.chunks[:1], nil, i.points)
 	i.chunks, i.next = i.chunks[1:], 0
 	if hasUnread {
 		i.points.Times = slices.Insert(i.points.Times, 0, unread.Time)

@@ -33,7 +33,7 @@ func (r Reader) RawMany(ctx context.Context, ids []series.StreamID, interval ser
 		chunks = append(chunks, part.Data.Chunks...)
 		counts[part.StreamIndex] += countPoints(part.Data.Chunks)
 	}
-	all, err := decodeChunks(ctx, chunks, series.Points{})
+	all, err := decodeChunks(ctx, chunks, nil, series.Points{})
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (r Reader) ScanRaw(ctx context.Context, ids []series.StreamID, interval ser
 			for chunks := page.Data.GetChunks(); len(chunks) > 0 && err == nil; {
 				var batch []*pb.Chunk
 				batch, chunks = splitChunks(chunks, budget.ScaleBatch(ctx, scanBatchPoints))
-				if points, err = decodeChunks(ctx, batch, points); err == nil && !yield(series.Part[series.Points]{StreamIndex: page.StreamIndex, Data: points}, nil) {
+				if points, err = decodeChunks(ctx, batch, nil, points); err == nil && !yield(series.Part[series.Points]{StreamIndex: page.StreamIndex, Data: points}, nil) {
 					return
 				}
 			}
@@ -68,14 +68,19 @@ func (r Reader) ScanRaw(ctx context.Context, ids []series.StreamID, interval ser
 
 // ScanBatches is ScanRaw, but a batch can have many short streams, which are decoded in parallel while
 // the caller uses the previous batch. A batch has one column, and is valid until the next iteration.
-func (r Reader) ScanBatches(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[series.Batch, error] {
+// With allowsRepeatedTimes, its segments can have RepeatsTimes.
+func (r Reader) ScanBatches(ctx context.Context, ids []series.StreamID, interval series.Interval, allowsRepeatedTimes bool) iter.Seq2[series.Batch, error] {
 	return task.Prefetch(ctx, r.scheduler, func(yield func(series.Batch, error) bool) {
 		var segments []series.Segment
 		var chunks []*pb.Chunk
 		var buffers [2]series.Points
 		pointCount, maxPointCount := 0, budget.ScaleBatch(ctx, scanBatchPoints)
 		yieldBatch := func() bool {
-			points, err := decodeChunks(ctx, chunks, buffers[0])
+			var timePrefixes [][]byte
+			if allowsRepeatedTimes {
+				timePrefixes = markRepeatedTimes(segments, chunks)
+			}
+			points, err := decodeChunks(ctx, chunks, timePrefixes, buffers[0])
 			batch := series.Batch{Rows: series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}, Segments: segments}
 			segments, chunks, pointCount, buffers = nil, chunks[:0], 0, [2]series.Points{buffers[1], points}
 			return yield(batch, err) && err == nil
@@ -103,6 +108,34 @@ func (r Reader) ScanBatches(ctx context.Context, ids []series.StreamID, interval
 	})
 }
 
+// markRepeatedTimes sets RepeatsTimes in each of segments whose blocks encode their times as those of the previous one do.
+// For each of chunks, which has the rows of segments, it returns the time prefix if that was compared equal, and otherwise nil.
+func markRepeatedTimes(segments []series.Segment, chunks []*pb.Chunk) (timePrefixes [][]byte) {
+	timePrefixes = make([][]byte, len(chunks))
+	previousStart, start, row := 0, 0, 0
+	for index := range segments {
+		end := start
+		for ; end < len(chunks) && row < segments[index].End; end++ {
+			row += int(chunks[end].Count)
+		}
+		isRepeated := index > 0 && end-start == start-previousStart
+		for position := start; position < end && isRepeated; position++ {
+			previousPosition := position - start + previousStart
+			chunk, previous, prefix := chunks[position], chunks[previousPosition], timePrefixes[previousPosition]
+			if prefix == nil {
+				prefix = codec.FindSharedTimePrefix(previous.Block, chunk.Block)
+			}
+			isRepeated = chunk.Count == previous.Count && chunk.SkipCount == previous.SkipCount && codec.HasTimePrefix(chunk.Block, prefix)
+			timePrefixes[position] = prefix
+		}
+		if segments[index].RepeatsTimes = isRepeated; !isRepeated {
+			clear(timePrefixes[start:end])
+		}
+		previousStart, start = start, end
+	}
+	return timePrefixes
+}
+
 func countPoints(chunks []*pb.Chunk) (count int) {
 	for _, chunk := range chunks {
 		count += int(chunk.Count)
@@ -125,7 +158,8 @@ func splitPoints(points series.Points, count int) (prefix, rest series.Points) {
 }
 
 // decodeChunks decodes in parallel, into the memory of reuse if that is large enough.
-func decodeChunks(ctx context.Context, chunks []*pb.Chunk, reuse series.Points) (series.Points, error) {
+// timePrefixes can be nil. It skips the times of each chunk that has an element in it.
+func decodeChunks(ctx context.Context, chunks []*pb.Chunk, timePrefixes [][]byte, reuse series.Points) (series.Points, error) {
 	count := countPoints(chunks)
 	if count > cap(reuse.Times) {
 		capacity := max(count, min(2*cap(reuse.Times), 2*scanBatchPoints))
@@ -133,19 +167,19 @@ func decodeChunks(ctx context.Context, chunks []*pb.Chunk, reuse series.Points) 
 	}
 	points := reuse.Slice(0, count)
 	if count <= decodeTaskPoints {
-		return points, decodeChunksInto(chunks, points)
+		return points, decodeChunksInto(chunks, timePrefixes, points)
 	}
-	var batches [][]*pb.Chunk
+	starts := []int{0}
 	var destinations []series.Points
-	for rest := points; len(chunks) > 0; {
-		var batch []*pb.Chunk
+	for rest, start := points, 0; start < len(chunks); {
 		var destination series.Points
-		batch, chunks = splitChunks(chunks, decodeTaskPoints)
+		batch, _ := splitChunks(chunks[start:], decodeTaskPoints)
 		destination, rest = splitPoints(rest, countPoints(batch))
-		batches, destinations = append(batches, batch), append(destinations, destination)
+		start += len(batch)
+		starts, destinations = append(starts, start), append(destinations, destination)
 	}
-	err := admission.RunBulk(ctx, len(batches), func(_ context.Context, index int) error {
-		return decodeChunksInto(batches[index], destinations[index])
+	err := admission.RunBulk(ctx, len(destinations), func(_ context.Context, index int) error {
+		return decodeChunksInto(chunks[starts[index]:starts[index+1]], timePrefixes[min(starts[index], len(timePrefixes)):], destinations[index])
 	})
 	if err != nil {
 		return points, series.AsError(err)
@@ -153,8 +187,8 @@ func decodeChunks(ctx context.Context, chunks []*pb.Chunk, reuse series.Points) 
 	return points, nil
 }
 
-func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {
-	for _, chunk := range chunks {
+func decodeChunksInto(chunks []*pb.Chunk, timePrefixes [][]byte, rest series.Points) error {
+	for index, chunk := range chunks {
 		var destination series.Points
 		destination, rest = splitPoints(rest, int(chunk.Count))
 		if len(chunk.Block) == 0 {
@@ -163,17 +197,23 @@ func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {
 			}
 			continue
 		}
-		if err := decodeBlock(chunk, destination); err != nil {
+		skippedBytes := 0
+		if index < len(timePrefixes) {
+			skippedBytes = len(timePrefixes[index])
+		}
+		if err := decodeBlock(chunk, skippedBytes, destination); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// decodeBlock fills destination, which has chunk.Count points.
-func decodeBlock(chunk *pb.Chunk, destination series.Points) (err error) {
+// decodeBlock fills destination, which has chunk.Count points. If timePrefixBytes is not 0, it omits the times.
+func decodeBlock(chunk *pb.Chunk, timePrefixBytes int, destination series.Points) (err error) {
 	var count int
-	if chunk.BlockCount > 0 {
+	if timePrefixBytes > 0 {
+		count, err = codec.DecodeValues(chunk.Block, timePrefixBytes, int(chunk.SkipCount), destination.Values)
+	} else if chunk.BlockCount > 0 {
 		count, err = codec.DecodePart(chunk.Block, int(chunk.SkipCount), destination.Times, destination.Values)
 	} else {
 		destination.Times, _, err = codec.Decode(chunk.Block, destination.Times[:0], destination.Values[:0])

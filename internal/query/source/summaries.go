@@ -129,7 +129,7 @@ func DecodeSinglePoints(pages []*pb.Page) ([]*series.Point, error) {
 		} else if count == 0 {
 			continue
 		}
-		if err := decodeChunksInto(page.Chunks, decoded); err != nil {
+		if err := decodeChunksInto(page.Chunks, nil, decoded); err != nil {
 			return nil, err
 		}
 		points[index], results[index] = series.Point{Time: decoded.Times[0], Value: decoded.Values[0]}, &points[index]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -95,7 +96,7 @@ func (s *Service) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequ
 	largest := new(pb.MeasureStoreResponse)
 	var repairedIndexCount uint64
 	repairedCount, err := s.objects.VerifyEach(ctx, func(ctx context.Context) error {
-		response, err := s.measureStore(ctx, request)
+		response, err := s.measureStore(storeset.WithGarbageReads(ctx), request)
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,8 @@ const (
 	// A handoff pins its source's segments until the replay, so rebalancing waits for
 	// journal space. It waits only this long, because added nodes may be what ends the shortage.
 	maxShortageDelay = time.Minute
+	// Up to 1/stragglerDivisor of the ranges may stay unready, because their replay may lack what only rebalancing frees on their host.
+	stragglerDivisor = 64
 	// Each round of drains waits this long, so that nodes which stop together do not receive each other's ranges.
 	drainDelay = 50 * time.Millisecond
 	// leaderDrainTimeout is the duration of the leader's lease. An election in etcd renews the
@@ -41,6 +43,26 @@ type balancer struct {
 
 	// shortageStart is zero unless a journal group is nearly full.
 	shortageStart time.Time
+	// unreadyCount is the result of countUnreadyRanges since unreadySince.
+	unreadyCount int
+	unreadySince time.Time
+}
+
+func countUnreadyRanges(state *cluster.State) (count int) {
+	for _, r := range state.Ranges {
+		if len(r.Pending) > 0 || !state.IsOpen(r.Owner) {
+			count++
+		}
+	}
+	return count
+}
+
+// observeReplays reports whether every takeover has ended, apart from a few ranges that have not for maxReplayWait.
+func (b *balancer) observeReplays(state *cluster.State) (isSettled bool) {
+	if count := countUnreadyRanges(state); count != b.unreadyCount {
+		b.unreadyCount, b.unreadySince = count, b.scheduler.Now()
+	}
+	return b.unreadyCount == 0 || (b.unreadyCount <= len(state.Ranges)/stragglerDivisor && b.scheduler.Since(b.unreadySince) >= maxReplayWait)
 }
 
 // observeShortage reports whether rebalancing must wait for journal space.
@@ -73,16 +95,16 @@ func (b *balancer) reconcilePlacement(
 	for source, ranges := range diagnosis.SlowReplays {
 		handoffs[source] = planner.Evacuate(state, source, ranges)
 	}
-	awaitsJournalSpace := b.observeShortage(statuses)
+	awaitsJournalSpace, isSettled := b.observeShortage(statuses), b.observeReplays(state)
 	// A takeover has priority, and changes the weights.
-	if len(handoffs) == 0 && len(planner.PlanDrains(state)) == 0 && mayRebalance && state.IsReady() && !b.rebalancer.isRunning.Load() {
+	if len(handoffs) == 0 && len(planner.PlanDrains(state)) == 0 && mayRebalance && isSettled && !b.rebalancer.isRunning.Load() {
 		var elective map[cluster.JournalID][]cluster.Move
 		if !awaitsJournalSpace {
 			elective = planner.Rebalance(state)
 		}
 		if len(elective) > 0 {
 			b.rebalancer.start(lifetime, elective, statuses)
-		} else {
+		} else if state.IsReady() {
 			b.changeGroup(ctx, state, statuses)
 		}
 	}

@@ -95,6 +95,23 @@ func TestEachBatchWaitsForThePreviousReplays(t *testing.T) {
 	})
 }
 
+func TestRebalancingWaitsForAFewReplaysForALimitedTime(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		state, b := cluster.NewState(1, stragglerDivisor), &balancer{scheduler: c.scheduler}
+		state.Journals[1] = &cluster.Journal{ID: 1}
+		for index, r := range state.Ranges {
+			state.Ranges[index] = r.Transfer(1, 0)
+		}
+		require.True(t, b.observeReplays(state))
+		for index, expected := range []bool{true, false} {
+			state.Ranges[index] = state.Ranges[index].Transfer(1, 9)
+			require.False(t, b.observeReplays(state))
+			c.advanceTime(maxReplayWait)
+			require.Equal(t, expected, b.observeReplays(state), "%d pending ranges", index+1)
+		}
+	})
+}
+
 func TestRebalancingWaitsForJournalSpaceForALimitedTime(t *testing.T) {
 	for _, isPermanent := range []bool{false, true} {
 		runTest(t, func(t taskT, c *testCluster) {

@@ -49,6 +49,8 @@ type testCluster struct {
 	// The keys are the addresses.
 	nodes    map[string]*fakeNode
 	replicas map[string]*fakeReplica
+	// openedConnectionCounts has the argument of each call of OpenConnections.
+	openedConnectionCounts []int
 }
 
 // runTest runs body on a new cluster for each seed, which determines the order of the tasks.

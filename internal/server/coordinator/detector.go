@@ -109,7 +109,10 @@ func (d *detector) watchReplica(ctx context.Context, id cluster.ReplicaID) {
 		}
 		replica := d.network.Replica(state.Replicas[id].Address)
 		request := &pb.WatchWritersRequest{Target: protocol.MakeTarget(state, id)}
+		watchContext, endWatch := context.WithCancel(ctx)
+		d.scheduler.Go(func() { d.keepSealConnections(watchContext, id) })
 		_ = transport.ReceiveWhileActive(ctx, d.scheduler, reportTimeout, replica.WatchWriters, request, consumeReport)
+		endWatch()
 		d.setReport(id, nil)
 		d.scheduler.Sleep(ctx, rewatchDelay)
 	}

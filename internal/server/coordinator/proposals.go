@@ -53,6 +53,12 @@ func (p *endProposals) runSeal(id cluster.JournalID, seal func() (cluster.Decisi
 	return nil
 }
 
+func (p *endProposals) countRunningSeals() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.runningSealCount
+}
+
 // listSteps returns the current state of store and the steps of the proposals. It forgets those that have none.
 func (p *endProposals) listSteps(store configStore) (_ *cluster.State, steps []cluster.Step) {
 	p.mutex.Lock()

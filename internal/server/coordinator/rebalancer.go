@@ -54,7 +54,7 @@ func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]clu
 // runPlan abandons plan if a replay is slow. The next plan waits for its end.
 func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) {
 	sources, maxBatchSize := slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount
-	batchSize := maxBatchSize
+	batchSize, stragglerCount := maxBatchSize, countUnreadyRanges(r.store.Snapshot())
 	var unreplayedBytes int64
 	for len(sources) > 0 {
 		wasCongested := r.waitWhileCongested(ctx)
@@ -71,7 +71,7 @@ func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]c
 		if unreplayedBytes < minAwaitedBytes || len(sources) == 0 {
 			continue
 		}
-		isFinished, hasCongested := r.waitForReplays(ctx)
+		isFinished, hasCongested := r.waitForReplays(ctx, stragglerCount)
 		if !isFinished {
 			return
 		}
@@ -98,7 +98,7 @@ func (r *rebalancer) waitWhileCongested(ctx context.Context) (isCongested bool) 
 }
 
 // waitForReplays also waits for a takeover. hasCongested means that the cluster was congested for most of that time.
-func (r *rebalancer) waitForReplays(ctx context.Context) (isFinished, hasCongested bool) {
+func (r *rebalancer) waitForReplays(ctx context.Context, stragglerCount int) (isFinished, hasCongested bool) {
 	ctx, cancel := r.scheduler.WithTimeout(ctx, maxReplayWait)
 	defer cancel()
 	var sampleCount, congestedCount int
@@ -106,7 +106,7 @@ func (r *rebalancer) waitForReplays(ctx context.Context) (isFinished, hasCongest
 		if sampleCount++; r.isCongested() {
 			congestedCount++
 		}
-		if r.store.Snapshot().IsReady() {
+		if countUnreadyRanges(r.store.Snapshot()) <= stragglerCount {
 			return true, 2*congestedCount > sampleCount
 		}
 	}

@@ -17,7 +17,9 @@ const (
 	// in this time, because the node may have recovered.
 	beginSealTimeout = 2 * time.Second
 	// A journal is marked if its replicas take directSealTimeout, so that the other coordinators seal it too.
+	// That repeats the transfer of its tail, so each other running seal, which shares the network, adds sharedSealTime.
 	directSealTimeout    = 250 * time.Millisecond
+	sharedSealTime       = 20 * time.Millisecond
 	sealRetryDelay       = 50 * time.Millisecond
 	sealAttemptsPerError = 100
 )
@@ -99,7 +101,13 @@ func (s *sealer) waitForQuorum(ctx context.Context, failures []cluster.Failure) 
 
 func (s *sealer) proposeDirectSeal(ctx context.Context, state *cluster.State, failure cluster.Failure) {
 	journal := state.Journals[failure.Journal]
-	markTimer := s.scheduler.AfterFunc(directSealTimeout, func() { s.markJournals(ctx, failure) })
+	sealContext, endSeal := context.WithCancel(ctx)
+	defer endSeal()
+	markTimer := s.scheduler.AfterFunc(directSealTimeout, func() {
+		if s.scheduler.Sleep(sealContext, time.Duration(s.proposals.countRunningSeals()-1)*sharedSealTime) && sealContext.Err() == nil {
+			s.markJournals(ctx, failure)
+		}
+	})
 	defer markTimer.Stop()
 	err := s.proposals.runSeal(journal.ID, func() (cluster.Decision, error) {
 		end, err := s.sealReplicas(ctx, state, journal)

@@ -54,6 +54,22 @@ func TestTakeoverOfFailedNodesIsOneRevision(t *testing.T) {
 	})
 }
 
+func TestSlowSealIsMarkedLaterIfOthersRun(t *testing.T) {
+	for crashedCount, expected := range map[cluster.JournalID]cluster.JournalState{1: cluster.Sealing, 2: cluster.Sealed} {
+		runTest(t, func(t taskT, c *testCluster) {
+			for member := range testGroupSize {
+				c.getReplica("a", member).sealLatency = directSealTimeout + sharedSealTime/2
+			}
+			for id := range crashedCount {
+				c.getNode(id + 1).crash()
+			}
+			state, err := c.store.WaitUntil(t.Context(), func(state *cluster.State) bool { return !state.IsOpen(1) })
+			require.NoError(t, err)
+			require.Equal(t, expected, state.Journals[1].State, "crashedCount=%d", crashedCount)
+		})
+	}
+}
+
 func TestEndIsDecidedAgainIfAReplicaRestartsDuringADirectSeal(t *testing.T) {
 	runTest(t, func(_ taskT, c *testCluster) {
 		restarting := c.getReplica("a", 0)

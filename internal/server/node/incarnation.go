@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -115,7 +116,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	})
 	inc.replayer = replay.New(replay.Config{
 		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.flusher, AddSpilledSlice: inc.buffers.AddSpilledSlice,
-		GetState: getState, StepBytes: n.config.ReplayStepBytes, OnRead: inc.changeLog.RecordReplay,
+		GetState: getState, StepBytes: cmp.Or(n.config.ReplayStepBytes, replay.GetStepBytes(n.config.BufferLimitBytes)), OnRead: inc.changeLog.RecordReplay,
 		AddMarks: inc.sequencer.AddReplayedMarks,
 	})
 	inc.views = &readview.Source{

@@ -98,3 +98,41 @@ func TestResendAfterTheLastFlushNeedsNoObjectStore(t *testing.T) {
 		require.EqualValues(t, 1, f.writeNumberedPoint(2, 1, resend, 2).DurableCount)
 	})
 }
+
+func TestMutationAfterADuplicateIsJournaledWhileAnotherProducerAwaitsItsCommit(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		f.writeNumberedPoint(1, 5, nil, 1)
+		f.journal.setBehavior(journalBehavior{isSilent: true})
+		f.writeNumberedPoint(2, 1, nil, 2)
+		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 2, FirstGeneration: 2}, 1)
+		resendPoint := func(number uint64, timestamp int64) {
+			mutation := journaltest.MakeConstantPoints([]int64{timestamp}, 1)
+			mutation.Layout, mutation.Number, mutation.Resend = 1, number, &pb.Resend{Epoch: 1}
+			p.input <- &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}
+			synctest.Wait()
+		}
+		resendPoint(5, 3)
+		resendPoint(6, 4)
+		status, err := f.node.GetNodeStatus(t.Context(), &pb.GetNodeStatusRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 3, status.AcceptedPointCount)
+		require.Zero(t, p.getDurableCount())
+
+		f.journal.setBehavior(journalBehavior{})
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, 2, p.getDurableCount())
+		f.requireTimes(1, 2, 4)
+	})
+}
+
+func TestResendOnANewConnectionWaitsForItsUncommittedTransmission(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		f.journal.setBehavior(journalBehavior{isSilent: true})
+		f.writeNumberedPoint(1, 5, nil, 1)
+		require.Zero(t, f.writeNumberedPoint(1, 5, &pb.Resend{Epoch: 1}, 2).DurableCount)
+		f.journal.setBehavior(journalBehavior{})
+		time.Sleep(time.Second)
+		f.requireTimes(1)
+	})
+}

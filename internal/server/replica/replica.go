@@ -42,6 +42,8 @@ type Config struct {
 	QuotaBytes int64
 	// MemoryLimitBytes is the size of the process. It defaults to 2 GiB.
 	MemoryLimitBytes int64
+	// ProcessorCount is that of store.Config.
+	ProcessorCount int
 	// LogFileBytes defaults to 16 MiB.
 	LogFileBytes int64
 	// SpaceReserveBytes is the minimum size of the file that lets the replica start and free space on a disk that
@@ -140,8 +142,8 @@ func (r *Replica) Run(ctx context.Context) error {
 
 func (r *Replica) makeStoreConfig() store.Config {
 	return store.Config{ID: r.config.ID, QuotaBytes: r.config.QuotaBytes, LogFileBytes: cmp.Or(r.config.LogFileBytes, logFileBytes),
-		MemoryLimitBytes: store.GetRecordMemoryLimit(r.config.MemoryLimitBytes),
-		Random:           r.scheduler.Random(), Scheduler: r.scheduler, BeforeDelete: r.checkpoints.save, BeforeWrite: r.checkpoints.saveDeferred}
+		MemoryLimitBytes: store.GetRecordMemoryLimit(r.config.MemoryLimitBytes), ProcessorCount: r.config.ProcessorCount,
+		Random: r.scheduler.Random(), Scheduler: r.scheduler, BeforeDelete: r.checkpoints.save, BeforeWrite: r.checkpoints.saveDeferred}
 }
 
 // recoverDisk reads the disk at its first call, which must follow loadConfigStore.

@@ -23,6 +23,11 @@ const rangeMargin = 1.001
 // namePattern matches the word "ang" or "angle", as in VoltageAng and VA_ANG.
 var namePattern = regexp.MustCompile(`(^|[^A-Za-z])(?i:ang|angle)([^A-Za-z]|$)|Ang(le)?([^a-z]|$)`)
 
+// isAngleName is namePattern.MatchString, but 20 times faster for most other names.
+func isAngleName(name string) bool {
+	return strings.Contains(strings.ToLower(name), "ang") && namePattern.MatchString(name)
+}
+
 // FindFullTurn returns the size of a full turn in unit, or 0 if that is not a unit of angles.
 func FindFullTurn(unit string) float64 {
 	switch strings.TrimSuffix(strings.ToLower(strings.Trim(unit, " .")), "s") {
@@ -39,7 +44,7 @@ func FindFullTurn(unit string) float64 {
 // of degrees. That has no effect on radians, because no two of them are more than 180 apart.
 func InferFullTurn(stream series.Stream) float64 {
 	unit := stream.Tags["unit"]
-	if unit == "" && (stream.Tags["kind"] == "angle" || namePattern.MatchString(path.Base(stream.BaseName()))) {
+	if unit == "" && (stream.Tags["kind"] == "angle" || isAngleName(path.Base(stream.BaseName()))) {
 		return DegreesPerTurn
 	}
 	return FindFullTurn(unit)

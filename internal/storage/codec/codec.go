@@ -89,21 +89,38 @@ func Decode(block []byte, times []int64, values []float64) ([]int64, []float64, 
 // DecodePart fills times and values, which have equal lengths, with the points of block that follow its first skipCount.
 // It can stop before the end of block, and so need not notice damage there. It returns the number of all points.
 func DecodePart(block []byte, skipCount int, times []int64, values []float64) (pointCount int, _ error) {
+	return decodePart(block, 0, skipCount, times, values)
+}
+
+// DecodeValues is DecodePart without the times. prefixBytes is the length of the result of VisitTimesWithPrefix.
+func DecodeValues(block []byte, prefixBytes, skipCount int, values []float64) (pointCount int, _ error) {
+	return decodePart(block, prefixBytes, skipCount, nil, values)
+}
+
+func decodePart(block []byte, prefixBytes, skipCount int, times []int64, values []float64) (pointCount int, _ error) {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
 	input, header, count := work.openBlock(block)
-	end := skipCount + len(times)
+	end := skipCount + len(values)
 	if end > count {
 		input.fail("pointCount=%d, expected at least %d", count, end)
 	}
 	if input.err != nil {
 		return 0, input.err
 	}
-	input.readTimes(header, work.deltas[:count])
-	copy(times, work.deltas[skipCount:end])
+	if prefixBytes > input.offset {
+		input.advance(prefixBytes - input.offset)
+	} else {
+		input.readTimes(header, work.deltas[:count])
+		copy(times, work.deltas[skipCount:end])
+	}
 	decodedCount := count
 	if header&headerExceptions == 0 && mappingKind(header&headerMappingMask) != scaledMapping { // No field follows the residuals.
 		decodedCount = min(count, 1+(end+groupSize-2)/groupSize*groupSize)
+	}
+	if decodedCount == len(values) {
+		work.readValues(&input, header, values)
+		return count, input.err
 	}
 	work.part = slices.Grow(work.part[:0], decodedCount)[:decodedCount]
 	work.readValues(&input, header, work.part)

@@ -44,6 +44,19 @@ type Rollup struct {
 // GetSpan returns the smallest interval that has the points of r.
 func (r *Rollup) GetSpan() series.Interval { return series.Interval{Start: r.First, End: r.Last + 1} }
 
+// AgreesWithWords reports whether wordCount status words in the span of r, of which flaggedCount are flagged, can have given Unflagged.
+// It assumes that the words have all times of the samples, or the samples all times of the words.
+func (r *Rollup) AgreesWithWords(wordCount, flaggedCount uint64) bool {
+	if !r.HasStatus {
+		return flaggedCount == 0
+	}
+	excludedCount := r.Count - r.Unflagged.Count
+	if wordCount < r.Count { // The flagged words can have expired under another rule.
+		return flaggedCount <= excludedCount
+	}
+	return excludedCount <= flaggedCount && flaggedCount <= excludedCount+wordCount-r.Count
+}
+
 // AddVectors adds the angles of totals, a field of r, to sum. That becomes NaN if r was computed for another fullTurn.
 func (r *Rollup) AddVectors(sum *angle.VectorSum, totals *Totals, fullTurn float64) {
 	if r.FullTurn != fullTurn && totals.FiniteCount() > 0 {

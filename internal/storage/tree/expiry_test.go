@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -330,4 +331,26 @@ func TestRepairGivesUpOnlyTheDamagedRollups(t *testing.T) {
 	actual, err := countPoints()
 	require.NoError(t, err)
 	require.Equal(t, 1000-leaf.Count, actual)
+}
+
+func TestEstimateSharesRequestsAmongStreams(t *testing.T) {
+	const streamCount, pointCount, expiredCount = maxEstimatedStreams + 1, 200, 120
+	shape := tinyShape
+	shape.ObjectBytes = defaultShape.ObjectBytes
+	r := newTestRange(t, shape)
+	for index := range streamCount {
+		r.write(series.IDFromName(fmt.Sprint(index)), makeSamples(0, pointCount))
+	}
+	r.flush(Maintenance{})
+	var readCount atomic.Int64
+	r.objects = readCounter{r.objects, &readCount}
+	r.restart()
+	streams, err := r.store.EstimateExpiry(r.Context(), r.state.Root, func(series.Stream) Cutoffs { return NewCutoffs(expiredCount * samplePeriod) })
+	require.NoError(t, err)
+	require.Len(t, streams, streamCount)
+	for _, stream := range streams {
+		require.InDelta(t, expiredCount, stream.PointCount, float64(tinyShape.LeafPoints))
+		require.Positive(t, stream.PointBytes)
+	}
+	require.Less(t, readCount.Load(), int64(streamCount/10))
 }

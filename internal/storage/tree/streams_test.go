@@ -95,6 +95,7 @@ func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 	}
 	r.store.MaxGroupBytes = 1 << (10 + g.IntN(12))
 	r.checkLatestPoints(state, ids, access.Time)
+	r.checkClippedReaders(state, ids, interval, width)
 	for index, reader := range r.openTogether(state, ids, interval, access) {
 		model := r.models[ids[index]]
 		if model == nil {
@@ -107,6 +108,16 @@ func (r *testRange) checkTogether(g *generator, ids []series.StreamID) {
 		checkNearest(r, reader, all, series.EndOfTime)
 		checkEstimates(r, reader, all, interval, band)
 		r.checkQueries(g, reader, model, []series.Interval{interval, g.pickInterval()})
+	}
+}
+
+// checkClippedReaders checks the readers that lack the unflushed points outside interval.
+func (r *testRange) checkClippedReaders(state treeread.RangeState, ids []series.StreamID, interval series.Interval, width int64) {
+	for index, reader := range r.openTogether(state, ids, interval, treeread.Access{Kind: treeread.AccessPoints, IsOnlyQuery: true}) {
+		if model := r.models[ids[index]]; model != nil {
+			windows := collect(r, func(emit func(series.Window) error) error { return reader.Windows(r.Context(), interval, width, emit) })
+			checkSlices(r, "clipped windows", windows, computeWindows(selectPoints(model.getPoints(), interval), interval.Start, width), isSameWindow)
+		}
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// usualNewLeafCount is what a flush adds to a stream of 120 Hz after half a minute.
+const usualNewLeafCount = 4
+
 // treeUpdate applies an overlay to the tree of one stream.
 type treeUpdate struct {
 	writer       draftWriter
@@ -168,7 +171,7 @@ func (u *treeUpdate) mergeLeaves(stored []treeformat.Entry, end int64) ([]draft,
 	pending := versionBuffers.Get().(*multirun.Points)
 	defer versionBuffers.Put(pending)
 	pending.Reset()
-	var leaves []draft
+	leaves := make([]draft, 0, len(stored)+usualNewLeafCount)
 	var writtenCount, heldBytes int
 	encodePending := func(isLast bool) {
 		previousCount := len(leaves)
@@ -206,8 +209,9 @@ func (u *treeUpdate) wrapLeaf(leaf treeread.Part) (draft, error) {
 	}
 	if !u.relocation.MovesBlob(&leaf.Pointer) {
 		if u.stored.addsIndex && leaf.IsStored() && !u.shape.IsIndexed(leaf.Entry) {
-			err := u.indexStoredLeaf(&intact.Entry)
-			return intact, err
+			indexed := intact // Only this copy escapes to the heap.
+			err := u.indexStoredLeaf(&indexed.Entry)
+			return indexed, err
 		}
 		return intact, nil
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
-	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/bench/check"
 )
 
@@ -38,12 +37,8 @@ func (l *Load) runExtracts(ctx, sending context.Context) {
 func (l *Load) checkExtract(ctx context.Context, streams []*check.Stream, frames check.Frames) error {
 	ctx, cancel := context.WithTimeout(ctx, l.getTimeout())
 	defer cancel()
-	ids := make([]series.StreamID, len(streams))
-	for index, stream := range streams {
-		ids[index] = stream.Stream.ID
-	}
 	startedAt := time.Now()
-	results, err := l.client.RawMany(ctx, ids, streams[0].Interval(frames))
+	results, err := l.client.RawMany(ctx, listIDs(streams), streams[0].Interval(frames))
 	if err != nil {
 		return err
 	}

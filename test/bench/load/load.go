@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -58,6 +59,8 @@ type Options struct {
 	Prefix string
 	Seed   uint64
 	Shard  Shard
+	// Start, if not zero, is the time of the first live frame.
+	Start time.Time
 }
 
 // Sample is the timing of one call.
@@ -136,7 +139,7 @@ func (l *Load) addGroup(group workload.Group, seed uint64, history workload.Dura
 	if group.Descending {
 		liveIndex = descendingLiveIndex
 	}
-	clock := synth.Clock{Model: group.Timestamps, RateHz: group.RateHz, StartNs: (time.Now().Unix() - liveIndex/group.RateHz) * int64(time.Second)}
+	clock := synth.Clock{Model: group.Timestamps, RateHz: group.RateHz, StartNs: (cmp.Or(l.options.Start, time.Now()).Unix() - liveIndex/group.RateHz) * int64(time.Second)}
 	if step := group.ClockStep; step.Size > 0 {
 		clock.StepNs, clock.StepPeriodFrames = int64(step.Size), group.CountFrames(step.Period)
 	}

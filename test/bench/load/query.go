@@ -4,15 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/phasordb/phasordb/internal/dev/synth"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/bench/check"
@@ -24,13 +21,6 @@ const (
 	// The query mix rarely reaches one node of many, so the victims' streams get
 	// their own queries. Their rate is the resolution of the read stall.
 	victimQueriesPerSecond = 40
-
-	verifyChunkFrames = 1 << 20
-	minVerifyFrames   = 1 << 18 // A shorter stream counts as this long toward the limit of concurrent reads.
-	verifyWindowCount = 7       // For each chunk, so that windows span several leaves and are not aligned to them.
-	// Above maxFullyVerifiedPoints, Verify reads the raw points of one in rawSamplePeriod streams.
-	maxFullyVerifiedPoints = 2_000_000_000
-	rawSamplePeriod        = 20
 )
 
 var expectedPool = sync.Pool{New: func() any { return new(check.Expected) }}
@@ -159,53 +149,4 @@ func (l *Load) getExpiryCutoff() int64 {
 		return time.Now().Add(-retention).UnixNano()
 	}
 	return series.MinTime
-}
-
-// Verify reads every stream over all time within the retention, raw and in
-// windows, and checks the answers. In a very large run it reads only a random sample raw. It gives up after the first failed query.
-func (l *Load) Verify(ctx context.Context) {
-	for _, subscriber := range l.subscribers {
-		subscriber.finish(ctx)
-	}
-	var failedBefore int64
-	l.updateResults(func(results *Results) { failedBefore = results.FailedQueries })
-	hasFailed := func() (failed bool) {
-		l.updateResults(func(results *Results) { failed = results.FailedQueries > failedBefore })
-		return failed
-	}
-	var running errgroup.Group
-	// The read of a short stream waits for round trips, so more of those run at once.
-	var maxFrameCount int64 = minVerifyFrames
-	for _, collector := range l.collectors {
-		extent := collector.streams[0].Extent()
-		maxFrameCount = max(maxFrameCount, min(extent.End-extent.Start, verifyChunkFrames))
-	}
-	running.SetLimit(2 * runtime.GOMAXPROCS(0) * int(verifyChunkFrames/maxFrameCount))
-	isSampled := l.CountRunPoints()*int64(l.options.Shard.Count) > maxFullyVerifiedPoints
-	for index, stream := range slices.Concat(l.streams, l.backgroundStreams) {
-		readsRaw := !isSampled || synth.Hash(l.options.Seed, uint64(index))%rawSamplePeriod == 0
-		extent, cutoff := stream.Extent(), l.getExpiryCutoff()
-		expiredCount := sort.Search(int(extent.End-extent.Start), func(offset int) bool {
-			return stream.Ledger.Clock.Time(extent.Start+int64(offset)) >= cutoff
-		})
-		for start := extent.Start + int64(expiredCount); start < extent.End && !hasFailed(); start += verifyChunkFrames {
-			running.Go(func() error {
-				frames := check.Frames{Start: start, End: min(start+verifyChunkFrames, extent.End)}
-				interval := stream.Interval(frames)
-				l.checkQuery(ctx, stream, frames, interval, time.Duration((interval.End-interval.Start)/verifyWindowCount+1))
-				if !readsRaw {
-					return nil
-				}
-				if frames.Start == extent.Start {
-					interval.Start = series.MinTime
-				}
-				if frames.End == extent.End {
-					interval.End = series.EndOfTime
-				}
-				l.checkQuery(ctx, stream, frames, interval, 0)
-				return nil
-			})
-		}
-	}
-	_ = running.Wait()
 }

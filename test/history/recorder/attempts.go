@@ -41,8 +41,16 @@ func (r *Recorder) startRetryingHTTPWriters(seed uint64, streams []series.Stream
 			w.producer = rand.Uint64() | 1
 		}
 		r.tasks.Go(func() {
+			hasSeenOlderVersion := false
 			for isRunning := true; isRunning; isRunning = task.System.Sleep(r.running, versionPollInterval) {
-				if status, err := r.connection.Status(r.running); err == nil && status.FormatVersion >= int(minVersion) {
+				status, err := r.connection.Status(r.running)
+				if err != nil {
+					continue
+				}
+				// A node that was paused during the finalization can still refuse the new header before it exits.
+				if status.FormatVersion < int(minVersion) {
+					hasSeenOlderVersion = true
+				} else if !hasSeenOlderVersion || len(status.DownNodes) == 0 {
 					task.System.Repeat(r.running, correctionInterval*r.rateDivisor, func() { w.correctPoint(r.getFocus(streams)) })
 				}
 			}

@@ -29,6 +29,8 @@ type Bucket struct {
 	OnDelete func(names []string)
 	// RefusedPrefix, unless empty, makes each put of a name with that prefix fail.
 	RefusedPrefix string
+	// IsUnreadable has the objects whose reads fail until a client puts them again.
+	IsUnreadable map[string]bool
 }
 
 // NewBucket returns an empty bucket.
@@ -160,6 +162,7 @@ func (c client) sendUpload(ctx context.Context, name string, data []byte, put fu
 		if prefix := c.bucket.RefusedPrefix; prefix != "" && strings.HasPrefix(name, prefix) {
 			return ErrUnavailable
 		}
+		delete(c.bucket.IsUnreadable, name)
 		return put(ctx, name, data)
 	})
 }
@@ -167,6 +170,9 @@ func (c client) sendUpload(ctx context.Context, name string, data []byte, put fu
 func (c client) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var data []byte
 	err := c.sendRequest(ctx, 0, func(ctx context.Context) (err error) {
+		if c.bucket.IsUnreadable[name] {
+			return ErrUnavailable
+		}
 		data, err = c.bucket.Objects.ReadAt(ctx, name, offset, length)
 		return err
 	})

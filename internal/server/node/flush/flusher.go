@@ -23,9 +23,13 @@ const (
 	// minFlushGap limits the flushes that cannot lower what triggered them.
 	minFlushGap = time.Second
 	// minUselessFlushGap limits the flushes for journal space that free almost none: those for a minority of the group, whose disk may
-	// hold almost nothing, those that a replay must precede, and those of a journal below minUsefulShare of the group's mean.
+	// hold almost nothing, those that a replay must precede, and those of a journal below minUsefulShare of its part of the group's space.
 	minUselessFlushGap = 10 * time.Second
 	minUsefulShare     = 1.0 / 8
+	// Nodes that have started or flushed together would reach the watermark together. So from minEarlyUtilization on, each
+	// flushes once at a random share, of up to earlyShareRange above minUsefulShare. See journal/decisions/flush-queue.md.
+	minEarlyUtilization = 0.1
+	earlyShareRange     = 0.45
 	// catchUpUrgentUtilization replaces the journal's urgent watermark while spilled mutations are replayed, so that live writes come first.
 	catchUpUrgentUtilization = 0.95
 	// postponedRetryDelay bounds the time until an unreadable range is flushed again.
@@ -104,6 +108,8 @@ type Flusher struct {
 	frozenAt  time.Time // Of the last flush.
 	// awaitsSpilled is set if the last flush has left out a range with spilled mutations.
 	awaitsSpilled bool
+	// isStaggered is set by a flush that the group's other nodes have not begun at the same time.
+	isStaggered bool
 }
 
 // NewFlusher returns a flusher that starts with Run.
@@ -213,14 +219,25 @@ func (f *Flusher) getJournalPressure() admission.Pressure {
 	return protocol.GetPressure(f.config.Journal.GetUsage(), f.GetUnflushedBytes())
 }
 
+// getJournalShare returns the unflushed bytes, as a fraction of an equal part of the space for records without a segment file.
+func (f *Flusher) getJournalShare() float64 {
+	usage := f.config.Journal.GetUsage()
+	return admission.Space{
+		UsedBytes: f.GetUnflushedBytes() * max(usage.GetWriterCount(), 1), LimitBytes: min(usage.GetQuotaBytes(), protocol.MaxLoggedBytes),
+	}.GetUtilization()
+}
+
 // isJournalLarge requires the mutex.
 func (f *Flusher) isJournalLarge() bool {
-	pressure := f.getJournalPressure()
-	if !pressure.IsFlushDue(max(float64(f.config.QuotaPercent)/100, admission.FlushWatermark), f.jitter) {
+	pressure, share := f.getJournalPressure(), f.getJournalShare()
+	watermark := max(float64(f.config.QuotaPercent)/100, admission.FlushWatermark)
+	isEarlyFlushDue := !f.isStaggered && watermark == admission.FlushWatermark &&
+		pressure.Utilization >= minEarlyUtilization && share >= minUsefulShare+earlyShareRange*f.jitter
+	if !isEarlyFlushDue && !pressure.IsFlushDue(watermark, f.jitter) {
 		return false
 	}
 	// Otherwise the nodes that have caught up would flush without a pause, and slow the replays that hold the space.
-	return f.scheduler.Since(f.frozenAt).Abs() >= minUselessFlushGap || (pressure.RelativeUse >= minUsefulShare && !f.isReplaying())
+	return f.scheduler.Since(f.frozenAt).Abs() >= minUselessFlushGap || (share >= minUsefulShare && !f.isReplaying())
 }
 
 // isReplaying reports whether a range has inherited slices or spilled mutations.
@@ -264,6 +281,7 @@ func (f *Flusher) flushBuffers(ctx context.Context) (spilled []uint32, _ error) 
 		return nil, err
 	}
 	f.nextDelay = f.config.Interval
+	f.isStaggered = f.getJournalShare() >= minUsefulShare && f.getJournalPressure().Utilization < admission.CommonFlushWatermark
 	f.frozenAt = f.scheduler.Now()
 	f.dueAt = f.frozenAt.Add(f.nextDelay)
 	admission.StartSlowly(ctx)

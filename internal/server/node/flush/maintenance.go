@@ -35,11 +35,16 @@ func (m Maintenance) isEmpty() bool { return m == Maintenance{} }
 
 // MaintainTrees applies an expiry or a relocation to the owned ranges that have no replay.
 // It works in steps, between which a due flush runs, so that the buffers do not fill.
+// A relocation ends early while flushes are urgent. The garbage collector requests it again.
 func (f *Flusher) MaintainTrees(ctx context.Context, work Maintenance) error {
 	var firstError error
 	rangeLimit := firstStepRanges
 	for nextIndex := 0; nextIndex < len(f.config.GetState().Ranges); {
 		f.mutex.Lock()
+		if work.Relocation != nil && f.getMaxQueueWait() == 0 {
+			f.mutex.Unlock()
+			break
+		}
 		startTime := f.scheduler.Now()
 		var ranges []*cluster.Range
 		ranges, nextIndex = f.selectAffectedRanges(work, nextIndex, rangeLimit)

@@ -83,7 +83,7 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 
 func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
 	if s.pending[0].isOmitted() {
-		return s.skipDuplicates(ctx, mayBlock)
+		return s.skipDuplicates()
 	}
 	if s.pending[0].needsTagCheck() {
 		if !mayBlock {
@@ -149,8 +149,12 @@ func (s *session) retryAppend(ctx context.Context) error {
 // tryAppend journals the next portion of the pending mutations. It has the results of Sequencer.appendPortion.
 func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
 	next := selectPortion(s.pending, s.sequencer.window.GetPortionBytes())
-	sizeBytes, receivedAt := next.sizeBytes, s.receivedAt
+	sizeBytes, receivedAt, isLive := next.sizeBytes, s.receivedAt, next.mutations[len(next.mutations)-1].liveTime != 0
+	s.source.flow.IsLive = isLive
 	progressed, err = s.sequencer.appendPortion(next, s.source, func(journaled []writebuffer.Mutation, granted admission.Grant) func() {
+		for index := range journaled {
+			journaled[index].IsLive = isLive
+		}
 		acceptedCount := s.counter.acceptMutations(len(next.mutations))
 		return func() {
 			s.sequencer.window.Release(granted)

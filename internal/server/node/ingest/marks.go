@@ -100,6 +100,8 @@ type markTracker struct {
 	frozenRanges          []*ownedRange // Of the last freezeMarks.
 	committedPortionCount uint64
 	hasCommitted          task.Broadcast
+	// callbacks has the arguments of runAfterCommits, by portion count.
+	callbacks map[uint64][]func()
 	// uncommitted has the last appended mutation of each HTTP client until it commits.
 	uncommitted map[requestKey]dedup.Mark
 	// cachedCount is the size of the caches of the rangeCount owned ranges.
@@ -107,7 +109,9 @@ type markTracker struct {
 }
 
 func newMarkTracker(getPresentNumber func() uint64) *markTracker {
-	return &markTracker{getPresentNumber: getPresentNumber, numbers: map[*boundLayout]uint64{}, uncommitted: map[requestKey]dedup.Mark{}}
+	return &markTracker{
+		getPresentNumber: getPresentNumber, numbers: map[*boundLayout]uint64{}, callbacks: map[uint64][]func(){}, uncommitted: map[requestKey]dedup.Mark{},
+	}
 }
 
 // recordCommit receives each portion in journal order.
@@ -130,6 +134,21 @@ func (t *markTracker) recordCommit(committed []pendingMutation) {
 	}
 	t.committedPortionCount++
 	t.hasCommitted.Notify()
+	for _, callback := range t.callbacks[t.committedPortionCount] {
+		callback()
+	}
+	delete(t.callbacks, t.committedPortionCount)
+}
+
+// runAfterCommits calls callback with the mutex held, as soon as portionCount portions are committed. It must not block.
+func (t *markTracker) runAfterCommits(portionCount uint64, callback func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.committedPortionCount >= portionCount {
+		callback()
+	} else {
+		t.callbacks[portionCount] = append(t.callbacks[portionCount], callback)
+	}
 }
 
 // distributeNumbers requires the mutex.

@@ -194,7 +194,7 @@ func (s *session) loadMarks(ctx context.Context, ranges []*ownedRange, load func
 }
 
 // skipDuplicates acknowledges the first pending mutations, which are stored already, without journaling them.
-func (s *session) skipDuplicates(ctx context.Context, mayBlock bool) error {
+func (s *session) skipDuplicates() error {
 	count := slices.IndexFunc(s.pending, func(pending pendingMutation) bool { return pending.outcome != dedup.Stored })
 	if count == 0 {
 		first := s.pending[0]
@@ -203,37 +203,28 @@ func (s *session) skipDuplicates(ctx context.Context, mayBlock bool) error {
 	if count < 0 {
 		count = len(s.pending)
 	}
-	if !mayBlock {
-		return transport.ErrWouldBlock
+	acknowledge := func(acceptedCount uint64) {
+		s.counter.sendAcknowledgement(acceptedCount, s.activityMeter.intervalMs.Load())
 	}
-	// The originals may be uncommitted, and an acknowledgement covers all earlier mutations of the session.
-	s.sequencer.followAllPortions(s.source)
-	if err := s.sequencer.waitForCommits(ctx, s.source); err != nil {
+	if err := s.sequencer.acceptDuplicates(s.source, s.counter, count, acknowledge); err != nil {
 		return err
 	}
-	acceptedCount, err := s.sequencer.acceptDuplicates(s.source, s.counter, count)
-	if err != nil {
-		return err
-	}
-	s.pending, s.receivedAt = s.pending[count:], s.scheduler.Now()
-	s.counter.sendAcknowledgement(acceptedCount, s.activityMeter.intervalMs.Load())
+	s.pending = s.pending[count:]
 	return nil
 }
 
-// followAllPortions makes the next call of waitForCommits for from wait for those of other producers too.
-func (s *Sequencer) followAllPortions(from *source) {
+// acceptDuplicates calls acknowledge once the portions of all producers so far are committed. The originals may be among them, and an
+// acknowledgement covers all earlier mutations of the session. Its later mutations need not wait, because they commit after those portions.
+func (s *Sequencer) acceptDuplicates(from *source, counter *mutationCounter, count int, acknowledge func(acceptedCount uint64)) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	from.portionCount = s.portionCount
-}
-
-func (s *Sequencer) acceptDuplicates(from *source, counter *mutationCounter, count int) (acceptedCount uint64, _ error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if from.isSuperseded {
-		return 0, errSuperseded
+		s.mutex.Unlock()
+		return errSuperseded
 	}
-	return counter.acceptMutations(count), nil
+	acceptedCount, portionCount := counter.acceptMutations(count), s.portionCount
+	s.mutex.Unlock()
+	s.marks.runAfterCommits(portionCount, func() { acknowledge(acceptedCount) })
+	return nil
 }
 
 // waitForCommits returns when the portions of from, and those of its producer's earlier sessions, are committed.

@@ -22,3 +22,13 @@ func TestResendWaitsOnlyForPortionsThatCanContainIt(t *testing.T) {
 		require.Equal(t, test.expected, s.countDecidingPortions(), name)
 	}
 }
+
+func TestSessionOfARemovedProducerStillFollowsItsLastPortion(t *testing.T) {
+	var volumes volumeTable
+	volume := volumes.addSession(1)
+	volume.portionCount, volume.sessionCount = 7, 0
+	require.Zero(t, volumes.addSession(2).portionCount)
+	volumes.decayVolumes()
+	require.NotContains(t, volumes.producers, uint64(1))
+	require.EqualValues(t, 7, volumes.addSession(1).portionCount)
+}

@@ -19,12 +19,16 @@ type volumeTable struct {
 	sortedBytes, totalBytes []int64
 	// heaviestBytes includes producers that have disconnected, whose writes still use space.
 	heaviestBytes int64
+	// removedPortionCount is the highest portionCount of the removed producers.
+	removedPortionCount uint64
 }
 
 // producerVolume outlives the producer's sessions, because a refusal ends those.
 type producerVolume struct {
 	sizeBytes    int64
 	sessionCount int
+	// portionCount is that of the Sequencer after the last portion of the producer, or higher.
+	portionCount uint64
 }
 
 // addSession returns the volume of producer. The caller decrements its sessionCount when the session ends.
@@ -33,7 +37,7 @@ func (t *volumeTable) addSession(producer uint64) *producerVolume {
 		t.producers = map[uint64]*producerVolume{}
 	}
 	if t.producers[producer] == nil {
-		t.producers[producer] = new(producerVolume)
+		t.producers[producer] = &producerVolume{portionCount: t.removedPortionCount}
 	}
 	t.producers[producer].sessionCount++
 	return t.producers[producer]
@@ -63,6 +67,7 @@ func (t *volumeTable) decayVolumes() {
 		if volume.sessionCount > 0 {
 			t.sortedBytes = append(t.sortedBytes, volume.sizeBytes)
 		} else if volume.sizeBytes == 0 {
+			t.removedPortionCount = max(t.removedPortionCount, volume.portionCount)
 			delete(t.producers, producer)
 		}
 	}

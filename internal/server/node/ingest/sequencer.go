@@ -82,7 +82,7 @@ type source struct {
 	flow     *admission.Flow // Set by addSource.
 	// portionCount is that of the Sequencer after the last portion of the producer, or higher. Only the session accesses it.
 	portionCount uint64
-	// initialPortionCount is that of the Sequencer at the start of the session, and maxNumber the highest of the session's own portions.
+	// initialPortionCount is its value at the start of the session, and maxNumber the highest of the session's own portions.
 	initialPortionCount, maxNumber uint64
 
 	// The Sequencer's mutex guards these fields.
@@ -106,8 +106,8 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 func (s *Sequencer) addSource(added *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added.flow, added.portionCount, added.initialPortionCount = admission.NewFlow(), s.portionCount, s.portionCount
-	added.volume = s.volumes.addSession(added.producer)
+	added.flow, added.volume = admission.NewFlow(), s.volumes.addSession(added.producer)
+	added.portionCount, added.initialPortionCount = added.volume.portionCount, added.volume.portionCount
 }
 
 // supersedeSource returns when no portion of superseded can be accepted any more.
@@ -168,7 +168,7 @@ func (s *Sequencer) appendPortion(
 	}
 	from.volume.sizeBytes += next.costBytes
 	s.portionCount++
-	from.portionCount = s.portionCount
+	from.portionCount, from.volume.portionCount = s.portionCount, s.portionCount
 	for _, pending := range next.mutations {
 		s.outdateTagChecks(from, pending)
 		from.maxNumber = max(from.maxNumber, pending.number)

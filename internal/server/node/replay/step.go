@@ -28,7 +28,12 @@ const (
 	replayedDeletionBytes = 96
 )
 
-// replayStepSize ends a step whose blocks compress very well. See journal/decisions/decoded-size.md.
+// GetStepBytes returns the Config.StepBytes of a node. Each step rewrites the edge of each of its streams, so a node with more memory takes fewer.
+func GetStepBytes(bufferLimitBytes int64) int64 {
+	return min(max(bufferLimitBytes/(16*defaultStepBytes), 1), 4) * defaultStepBytes
+}
+
+// replayStepSize, for each defaultStepBytes of its limit, ends a step whose blocks compress very well. See journal/decisions/decoded-size.md.
 var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 48 << 20}
 
 // replayStep is the size of the blocks that the concurrent reads of one step have received or begun.
@@ -59,7 +64,9 @@ func (s *replayStep) isFull() bool {
 }
 
 func (s *replayStep) isFullLocked() bool {
-	return s.blockBytes >= s.limitBytes || s.decoded.Reaches(replayStepSize)
+	factor := max(s.limitBytes/defaultStepBytes, 1)
+	limit := record.DecodedSize{PointCount: factor * replayStepSize.PointCount, MemoryBytes: factor * replayStepSize.MemoryBytes}
+	return s.blockBytes >= s.limitBytes || s.decoded.Reaches(limit)
 }
 
 // Block is the mutations of a range in some records of a slice.

@@ -147,3 +147,17 @@ func BenchmarkReadReplayStep(b *testing.B) {
 		})
 	}
 }
+
+func TestStepGrowsWithTheBufferLimit(t *testing.T) {
+	for bufferLimitBytes, expected := range map[int64]int64{1 << 20: 1, 1 << 30: 2, 24 << 30: 4} {
+		step := &replayStep{limitBytes: GetStepBytes(bufferLimitBytes)}
+		var actual int64
+		for ; !step.isFull(); actual++ {
+			step.add(1, replayStepSize)
+		}
+		if actual != expected || step.limitBytes != expected*defaultStepBytes {
+			t.Errorf("bufferLimitBytes=%d gives limitBytes=%d and %d times the decoded size, expected %d times both defaults",
+				bufferLimitBytes, step.limitBytes, actual, expected)
+		}
+	}
+}

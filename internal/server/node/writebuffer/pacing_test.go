@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -27,6 +28,19 @@ func TestApplicationThatOvertakesAReaderIsNotPaced(t *testing.T) {
 	later, stopPacing := set.startPacing(t.Context())
 	defer stopPacing()
 	require.NoError(t, later.pacing.Err())
+}
+
+func TestOnlyBackfillsArePaced(t *testing.T) {
+	for liveBytes, isPaced := range map[int64]bool{0: true, 50: true, 200: false} {
+		set := NewSet(task.System, 1<<20, 1)
+		set.Enqueue([]Mutation{
+			{Mutation: new(pb.Mutation), Columns: new(Columns), reservedBytes: liveBytes, IsLive: true},
+			{Mutation: new(pb.Mutation), Columns: new(Columns), reservedBytes: 100},
+		}, 0)
+		next, stopPacing := set.startPacing(t.Context())
+		require.Equal(t, isPaced, next.pacing.Err() == nil, "liveBytes=%d", liveBytes)
+		stopPacing()
+	}
 }
 
 func TestWaitingReaderAppliesNoChangeThatFollowsItsCall(t *testing.T) {

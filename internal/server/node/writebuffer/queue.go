@@ -25,6 +25,8 @@ const (
 type Mutation struct {
 	*pb.Mutation
 	Columns *Columns
+	// IsLive means that the mutation has current frames.
+	IsLive bool
 	// reservedBytes is set by Reserve.
 	reservedBytes int64
 }
@@ -37,6 +39,7 @@ type queue struct {
 	// estimatedBytes is the part of the Set's activeBytes that stands for mutations.
 	estimatedBytes int64
 	reservedBytes  int64
+	liveBytes      int64 // The part of reservedBytes that live mutations have.
 	boundaries     []boundary
 }
 
@@ -71,6 +74,9 @@ func (b *Set) Enqueue(mutations []Mutation, journalBytes int64) {
 	b.queue.mutations = append(b.queue.mutations, mutations...)
 	for _, bound := range mutations {
 		b.queue.reservedBytes += bound.reservedBytes
+		if bound.IsLive {
+			b.queue.liveBytes += bound.reservedBytes
+		}
 	}
 	isLarge := b.queue.getSizeBytes() >= b.applyBytes || b.queue.reservedBytes >= b.limitBytes/queueDivisor
 	if isLarge || b.hasWaitingWrite {
@@ -104,12 +110,13 @@ func (b *Set) Run(ctx context.Context) {
 }
 
 // startPacing returns the next application of Run. That can overtake a waiting call of ApplyQueued, so it is then not paced.
+// Nor is one of mostly live frames: pacing slows a backfill, but their producers would only fall behind.
 func (b *Set) startPacing(ctx context.Context) (_ application, stopPacing context.CancelFunc) {
 	pacing, stopPacing := context.WithCancel(ctx)
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.stopPacing = stopPacing
-	if b.urgentCallCount.Load() > 0 {
+	if b.urgentCallCount.Load() > 0 || 2*b.queue.liveBytes > b.queue.reservedBytes {
 		stopPacing()
 	}
 	return application{pacing, b.applyBytes}, stopPacing // Only a backlog is worth waking further threads.

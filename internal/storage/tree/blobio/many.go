@@ -16,6 +16,8 @@ const (
 	maxManyRequests  = 512
 	// A call with at most maxUnqueuedRequests does not wait behind the others.
 	maxUnqueuedRequests = 4
+	// Each response is parsed as a task of its own. Those of more than maxInteractiveBlobs would fill the queue of short queries.
+	maxInteractiveBlobs = 512
 	// A request in progress counts as at least minRequestBytes of responseBytes.
 	minRequestBytes = 384 << 10
 )
@@ -31,6 +33,9 @@ func (s *Source) ReadMany(ctx context.Context, blobs []*Pointer, consume func(in
 	}
 	admission.Release(ctx)
 	requests, class := planRequests(blobs, maxSharedGapBytes, maxManyReadBytes), admission.Query
+	if len(blobs) > maxInteractiveBlobs {
+		class = admission.Bulk
+	}
 	if len(requests) > DefaultConcurrentReads {
 		class, ctx = admission.Bulk, objectstore.WithNormalPriority(ctx)
 	}

@@ -39,5 +39,10 @@ func (s *Storage) PutCached(blob treeformat.Pointer, item CacheItem) {
 	}
 }
 
+// IsCached reports whether a load of blob would need no request.
+func (s *Storage) IsCached(blob *treeformat.Pointer) bool {
+	return !blob.IsStored() || s.getCachedValue(blob) != nil
+}
+
 // CachedBytes returns the approximate memory that the cache uses.
 func (s *Storage) CachedBytes() int64 { return s.Cache.getSizeBytes() }

@@ -44,8 +44,12 @@ type Access struct {
 	IsOnlyQuery bool
 }
 
-// newOverlay is NewOverlay. But it does not index and decode all unflushed points of a live stream for its metadata or its latest point.
-func (a *Access) newOverlay(deltas []memtable.Delta) *Overlay {
+// newOverlay is NewOverlay. But it does not index and decode all unflushed points of a live stream for its metadata, its latest point or a part of its time.
+func (a *Access) newOverlay(deltas []memtable.Delta, interval series.Interval) *Overlay {
+	// The circular means of windows, which need the metadata, can also need the extremes of all points.
+	if a.IsOnlyQuery && (a.Kind == AccessPoints || a.Kind == AccessConflicts || a.Kind == AccessWindows && !a.NeedsMetadata) {
+		return newClippedOverlay(deltas, interval)
+	}
 	isBackward := a.Kind == AccessNearest && a.Direction == series.Backward
 	if !a.IsOnlyQuery || len(deltas) == 0 || !isBackward && a.Kind != AccessMetadata ||
 		slices.ContainsFunc(deltas, func(delta memtable.Delta) bool { return delta.DeletesStream() || len(delta.Deletions()) > 0 }) {

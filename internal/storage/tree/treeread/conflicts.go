@@ -51,6 +51,9 @@ func (r *Reader) visitConflicts(ctx context.Context, interval series.Interval, a
 	if err := interval.Validate(); err != nil {
 		return err
 	}
+	if r.pending == nil && len(r.Changes.Layers) == 0 && !hasConflictingEntry(r.Tops) {
+		return nil
+	}
 	c := r.newCursor(ctx, interval, func(entry *treeformat.Entry) bool { return acceptsSummaries || entry.Conflicts == 0 })
 	c.YieldsVersions, c.skipsAgreement = true, true
 	return c.VisitPieces(interval.End, func(next *Piece) error {
@@ -59,6 +62,15 @@ func (r *Reader) visitConflicts(ctx context.Context, interval series.Interval, a
 		}
 		return nil
 	})
+}
+
+func hasConflictingEntry(entries []treeformat.Entry) bool {
+	for index := range entries {
+		if entries[index].Conflicts > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // HasConflicts reports whether runs have different values at a time in interval.

@@ -99,15 +99,43 @@ type Overlay struct {
 // NewOverlay indexes deltas.
 func NewOverlay(deltas []memtable.Delta) *Overlay { return NewOverlayIn(new(multirun.Points), deltas) }
 
+// emptyOverlay is shared, which saves an allocation for each flushed stream of a query.
+var emptyOverlay = NewOverlay(nil)
+
+// newClippedOverlay is NewOverlay without the points that are irrelevant to interval.
+func newClippedOverlay(deltas []memtable.Delta, interval series.Interval) *Overlay {
+	if len(deltas) == 0 {
+		return emptyOverlay
+	}
+	tailBuffer := decodingBuffers.Get().(*multirun.Points)
+	overlay := indexDeltas(tailBuffer, deltas, interval)
+	if !slices.ContainsFunc(overlay.Layers, func(layer Layer) bool { return len(layer.Parts) == 0 }) {
+		decodingBuffers.Put(tailBuffer)
+	}
+	return overlay
+}
+
 // NewOverlayIn returns an overlay that is valid until the next use of tailBuffer.
 func NewOverlayIn(tailBuffer *multirun.Points, deltas []memtable.Delta) *Overlay {
+	return indexDeltas(tailBuffer, deltas, series.AllTime)
+}
+
+// indexDeltas omits the chunks and the points of tails that are outside interval.
+func indexDeltas(tailBuffer *multirun.Points, deltas []memtable.Delta, interval series.Interval) *Overlay {
+	isRelevant := func(chunk *memtable.Chunk) bool { return chunk.Last >= interval.Start && chunk.First < interval.End }
 	result := new(Overlay)
 	result.identityChange, deltas = ResolveIdentity(deltas)
 	var deletions []Deletion
 	priority := TreePriority
 	for _, delta := range deltas {
 		chunks, pending := delta.Chunks(), delta.Deletions()
-		entries := make([]treeformat.Entry, len(chunks))
+		relevantCount := 0
+		for index := range chunks {
+			if isRelevant(&chunks[index]) {
+				relevantCount++
+			}
+		}
+		entries := make([]treeformat.Entry, relevantCount)
 		for index := 0; ; index++ {
 			for ; len(pending) > 0 && pending[0].ChunkCount <= index; pending = pending[1:] {
 				priority++
@@ -116,15 +144,18 @@ func NewOverlayIn(tailBuffer *multirun.Points, deltas []memtable.Delta) *Overlay
 			if index == len(chunks) {
 				break
 			}
+			if !isRelevant(&chunks[index]) {
+				continue
+			}
 			if !result.canExtendLayer(priority, chunks[index].First) {
 				priority++
 				result.Layers = append(result.Layers, Layer{priority: priority})
 			}
-			entries[index].Summary = chunks[index].Summary
+			entries[0].Summary = chunks[index].Summary
 			last := &result.Layers[len(result.Layers)-1]
-			last.Parts = append(last.Parts, Part{&entries[index], chunks[index].Block})
+			last.Parts, entries = append(last.Parts, Part{&entries[0], chunks[index].Block}), entries[1:]
 		}
-		if tail := delta.DecodeTailInto(tailBuffer); len(tail.Times) > 0 {
+		if tail := delta.DecodeTailInto(tailBuffer).Clip(interval); len(tail.Times) > 0 {
 			priority, tailBuffer = priority+1, new(multirun.Points)
 			result.Layers = append(result.Layers, Layer{priority: priority, Points: tail})
 		}

@@ -65,7 +65,7 @@ func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id serie
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(ctx, state, id, &storedRange{root: root}, frontier{}, new(Access))
+	return s.openStream(ctx, state, id, &storedRange{root: root}, frontier{}, new(Access), series.AllTime)
 }
 
 // storedRange is a parsed root, and those of its blobs that are loaded. The readers of its streams share it.
@@ -95,7 +95,8 @@ func (r *storedRange) loadMetadata(loader *treeload.Loader) ([]series.Stream, er
 }
 
 // openStream takes the parsed form of state.Root, and a frontier of the stream's tree in it or the zero value.
-func (s *StreamStore) openStream(ctx context.Context, state RangeState, id series.StreamID, stored *storedRange, prefetched frontier, access *Access,
+func (s *StreamStore) openStream(ctx context.Context, state RangeState, id series.StreamID, stored *storedRange, prefetched frontier,
+	access *Access, interval series.Interval,
 ) (_ *Reader, err error) {
 	if stored.root.Deferred.IsStored() {
 		if state, err = s.PageDeferredDeltas(ctx, state, id); err != nil {
@@ -109,7 +110,7 @@ func (s *StreamStore) openStream(ctx context.Context, state RangeState, id serie
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{Store: s, ID: id, stored: stored, Changes: access.newOverlay(deltas)}
+	reader := &Reader{Store: s, ID: id, stored: stored, Changes: access.newOverlay(deltas, interval)}
 	if !reader.Changes.DeletesStream {
 		streams, err := stored.loadCatalog(s.NewLoader(ctx))
 		if err != nil {

@@ -70,15 +70,26 @@ func (s *StreamStore) VisitStreams(ctx context.Context, targets []Target, access
 }
 
 // PreloadMetadata caches the names and tags of states with few requests, for later calls of ListStreams.
+// A query usually follows, so the catalogs of the ranges whose names are not cached are read in the same round trip.
 func (s *StreamStore) PreloadMetadata(ctx context.Context, states []RangeState) error {
 	var roots []*treeformat.RangeRoot
 	for _, state := range states {
-		if root, err := treeformat.ParseRoot(state.Root); err == nil { // ListStreams reports the error.
+		if root, err := treeformat.ParseRoot(state.Root); err == nil && !s.IsCached(&root.Metadata) { // ListStreams reports the error.
 			roots = append(roots, &root)
 		}
 	}
-	_, err := s.NewLoader(ctx).LoadMetadataLists(roots)
-	return err
+	group, groupContext := s.Executor.NewGroupWithContext(ctx)
+	if len(roots) >= minSharedTargets {
+		group.Go(func() error {
+			_, _ = s.NewLoader(groupContext).LoadCatalogs(roots) // A query that needs them reports the error.
+			return nil
+		})
+	}
+	group.Go(func() error {
+		_, err := s.NewLoader(groupContext).LoadMetadataLists(roots)
+		return err
+	})
+	return group.Wait()
 }
 
 // openStreams returns the streams in the order in which a flush writes them.
@@ -109,7 +120,8 @@ func (t *traversal) openStreams(ctx context.Context) ([]traversedStream, error) 
 		if stream.stored.catalog == nil || t.access.Kind == AccessNearest && t.access.Time == series.EndOfTime && stream.stored.root.IsIndexed {
 			continue // An indexed catalog has the latest points.
 		}
-		if listed := stream.stored.catalog.Streams.FindStream(target.ID); listed != nil && !t.hasLatestPoint(target, listed) {
+		listed := stream.stored.catalog.Streams.FindStream(target.ID)
+		if listed != nil && !t.hasLatestPoint(target, listed) && (t.access.Kind != AccessConflicts || hasConflictingEntry(listed.Tops)) {
 			stream.frontier, stream.isFinished = newFrontier(listed.Tops, t.access.getInterval(target)), false
 		}
 	}
@@ -258,7 +270,7 @@ func (t *traversal) visitGroup(ctx context.Context, streams []traversedStream) e
 		stream := streams[position]
 		streams[position].frontier = frontier{} // The list outlives this group.
 		target := &t.targets[stream.index]
-		reader, err := t.store.openStream(ctx, target.State, target.ID, stream.stored, stream.frontier, &t.access)
+		reader, err := t.store.openStream(ctx, target.State, target.ID, stream.stored, stream.frontier, &t.access, target.Interval)
 		exists := err == nil
 		if series.HasCode(err, series.CodeNotFound) {
 			reader = t.store.OpenEmptyStream()

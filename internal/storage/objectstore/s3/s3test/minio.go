@@ -22,9 +22,7 @@ func StartMinIO(t testing.TB) string {
 	block, reservation, err := portblock.ReserveFree()
 	require.NoError(t, err)
 	t.Cleanup(func() { reservation.Close() })
-	for name, value := range seaweedfs.Environment {
-		t.Setenv(name, value)
-	}
+	setCredentials(t)
 	accessKey, secretKey := seaweedfs.Environment["AWS_ACCESS_KEY_ID"], seaweedfs.Environment["AWS_SECRET_ACCESS_KEY"]
 	address := portblock.FormatAddress(block.GetPort(0))
 	command := exec.CommandContext(t.Context(), "minio", "server", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())

@@ -3,6 +3,7 @@ package s3test
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 
 // StartServer starts a server on loopback that stops when the test ends, and
 // returns the object store URL of its empty bucket. It sets the credentials in
-// the environment, so the test cannot be parallel. It skips the test if the
+// the environment, where they remain after the test. It skips the test if the
 // program weed is not on PATH.
 func StartServer(t testing.TB) string {
 	t.Helper()
@@ -23,8 +24,15 @@ func StartServer(t testing.TB) string {
 		t.Fatal(err)
 	}
 	t.Cleanup(server.Close)
-	for name, value := range seaweedfs.Environment {
-		t.Setenv(name, value)
-	}
+	setCredentials(t)
 	return seaweedfs.FormatURL(server.Address)
+}
+
+// setCredentials does not use t.Setenv, which forbids parallel tests. All servers have the same credentials.
+func setCredentials(t testing.TB) {
+	for name, value := range seaweedfs.Environment {
+		if err := os.Setenv(name, value); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -1,0 +1,80 @@
+# Where the time goes at full size
+
+## Questions that one host cannot answer
+
+One host with 32 cores has 1.0 GB/s of disk, and `grid` with three replicas needs 1.07. Six replicas and two object stores need twice that, and the emulated links between sites take 7 to 9 cores.
+So these need separate machines:
+
+| Question | Smallest cluster that answers it |
+| --- | --- |
+| Does `grid-sites` sustain 96 M points/s for 10 minutes through the loss of a site and a host, with nothing lost? What is its worst stall, and where does the time go? | The 16 hosts of the target. A machine has 8 GiB of disk that loses unsynced writes, so the journal needs four groups of six machines. Each store receives 140 GB, which needs eight machines and a filer. Six coordinators and eight generators: 72 machines |
+| What is the worst stall of `fleet` in 30 minutes of random faults with real power losses, and how many healthy nodes are sealed? | The 16 hosts, three replicas, three coordinators, three machines for the store and four generators: 29 machines |
+| On 256 nodes, how long does a lost host stall writes, and how soon are 32 joining nodes balanced? On one host, 288 nodes saturate the cores | 64 hosts and 8 that join, of 3 cores; four journal groups, three coordinators, four machines for the store and 16 generators: 107 machines |
+
+The machines were virtual. Their traffic passes through tunnels on their own cores, which limits a host to about 350 MB/s, and some lost half of their CPU time to other tenants.
+The object stores were SeaweedFS 4.18 without fsync. The round trips between the sites were 6, 36 and 40 ms.
+A lost machine was frozen, and then cut off and powered off. At 120 s a site was lost for 50 s, at 131 s a replica was killed, at 141 s a coordinator, and at 152 s a host was lost.
+
+## Three runs of `grid-sites` failed
+
+| Commit | Result | Cause | Correction |
+| --- | --- | --- | --- |
+| `6d33c3e4` | 19 s without a fault, then over 63 s; stopped | The tails of 25,000 streams, at 13 KiB each during a flush, filled a buffer of 512 MiB. The send window kept a base delay of 6 ms | The default buffer is 1/16 of the memory, up to 2 GiB. The base delay follows the path |
+| `069b9918` | Over 107 s after the loss of the site; stopped | Each replica, on 3 cores, rewrote every sealed segment. All replays were slow, so 14,000 ranges were handed off. The journal filled | A replay counts as slow only at 8 times the others. Decoding takes at most two thirds of the cores. The later runs gave each replica 6 cores and the default quota |
+| `bcfb7253` | Worst stall 37.5 s; not read back | A replica's disk hung for 12 s. The idle nodes of the returning site made five loaded hosts look slow. One replaying range blocked the rebalancing | Only nodes that own ranges are compared. Rebalancing begins when at most 1/64 of the ranges replay |
+
+One host had shown none of these. The last corrections have unit tests and the run below, but no independent check.
+
+## The fourth run
+
+`8f82b481`, seed 6104, on 394 cores: 96.3 M points/s for 600 s. Of the 57.8 G points, every window statistic and a twentieth of the raw points were read back. None was lost, doubled or wrong.
+**The worst stall was 9,674 ms, with no injected fault.** Times are in milliseconds. A dash is a figure that the run did not record.
+
+| Phase | Limit | 50% | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A write, in a calm minute | The round trips to the node and to the second site, and a sync | 31 | 63 | 100 (99%) | 23 of the mean are in the node. The rest is the client's round trip of 4 to 40 |
+| A write, while the site is lost | The same, with a round trip of 36 to 40 to the second site | 93 | 150 | 220 (99%) | The distant site is in every commit |
+| Site: the decision to seal | About 400 for the whole takeover, calculated | - | - | 2,040 | False seals 1.3 s earlier had raised the detector's backoff. In the third run, the plan was written after 370 |
+| Site: the ranges of its 32 nodes are reassigned | The same | 2,394 | 2,767 | 2,767 | The seals and the plan took 350 to 730 after the decision |
+| Site: the calls that were due at the loss | The same | 108 | 2,969 | 4,562 | Calls to the lost site wait for the plan, and then for the resends of the others |
+| Site: 4.4 GB of journals are replayed and released | Not in the stall | 47,700 | 82,000 | 101,000 | Three more faults occurred meanwhile |
+| A replica restarts | No stall | - | - | 3,588 | Not examined |
+| A coordinator restarts | No stall | - | - | 400 | 1,760 with a false seal just after it |
+| A host is lost beside the site | About 400 | - | - | 2,495 | Not examined |
+| The site returns | No stall | - | - | 775 | Not examined |
+| No fault, at 19 s | No stall | - | - | 9,674 | Hosts that had lost half of their CPU time were sealed. The load had 103 seals, where the faults explain 36 |
+
+| Each machine, in a calm minute | Compute, cores | Tunnel, cores | Idle, cores | Network, MB/s | Disk |
+| --- | --- | --- | --- | --- | --- |
+| 16 hosts of 8 cores | 1.0 to 1.45; 20 in all | 0.6 | 4.2, and 1.0 to 1.7 stolen | 91 to 151 sent | None |
+| The same during the takeover | 3.1 | - | 2.8 | 195 sent | None |
+| 24 replicas of 6 cores | 1.35; 33 in all | - | - | 65 received | 105 MB/s, 42% busy |
+| 6 coordinators | 0.93; 5.6 in all | - | - | - | - |
+| 8 generators | 0.9 | - | - | 30 sent | None |
+
+The stores together received 333 MB/s in 38 uploads a second, and served 620 reads a second. The largest node had 3.5 GiB of resident memory, the largest replica 1.6 and the largest coordinator 0.4.
+
+## What stands in the way
+
+The mean use of cores, links and disks is below half, so the stall is waiting: for a decision, and for takeovers that no fault required.
+
+1. **False seals.** The detector cannot tell a host that loses its CPU to another tenant from a frozen one. Each false seal moves 12,500 streams, and raises the backoff that delays the next true one.
+2. **The resends after the plan** took up to 1.8 s, on hosts with idle cores. The run has no profile of that interval.
+3. **The replicas' cores.** They use more than the nodes, and need 6 each to survive the loss of a site.
+
+A run on dedicated machines would separate the first from the product's own delays. None was available.
+
+## `fleet` for 31 minutes
+
+`39174dd9` on 29 machines, at 5.1 M points/s: 77 faults, one at a time, with real power losses. The 9.5 G points were read back with no error. [Benchmarks](../../docs/benchmarks.md#random-faults) has the stalls.
+The lost racks were the slowest. Reads of marks probably waited behind the replay on a shared connection. They have their own since `42cbe96a`, which has not run there.
+
+## 256 nodes
+
+`8f82b481`, seed 6301, on 107 machines: 20 M points/s for 130 s. **The run failed, and was not read back.**
+
+- The longest write took 11.7 s before any fault. The generators had 0.45 of their 3 cores idle, and machines lost up to two thirds of their CPU time. The cause was not isolated.
+  An earlier commit, with an in-memory mock of S3, took 818 ms.
+- A host was lost at 60 s. The longest write of the next 5 s took 3.9 s, which the run cannot tell from that background. 12 nodes were sealed, where the host had 4.
+- 32 nodes joined at 80 s. In the next 50 s about 820 ranges were handed off, where their share is 7,300. The longest write rose to 16.9 s meanwhile.
+- During the final flush, the object store timed out and reported no volume server. 326 seals followed, most for a node that could not use the store or was silent. The flush had not ended after 100 s.
