@@ -17,11 +17,12 @@ const (
 	FormatVersion3
 	FormatVersion4
 	FormatVersion5
+	FormatVersion6
 
 	// OldestServedFormatVersion is the version to which a starting server raises an older cluster, so servers never test for it.
 	OldestServedFormatVersion = FormatVersion4
 	// NewestFormatVersion is the version of a new cluster, and the result of a finalization.
-	NewestFormatVersion = FormatVersion5
+	NewestFormatVersion = FormatVersion6
 )
 
 // IsSupported reports whether this program can open a cluster of version v.
