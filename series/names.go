@@ -72,8 +72,12 @@ func (s Stream) BaseName() string {
 	return s.Name
 }
 
-// HasOwnID reports whether the ID of s is not derived from its BaseName.
-func (s Stream) HasOwnID() bool { return IDFromName(s.BaseName()) != s.ID }
+// HasOwnID reports whether the ID of s is not derived from its BaseName. A further suffix states an ID, and derives none.
+func (s Stream) HasOwnID() bool {
+	baseName := s.BaseName()
+	_, _, hasFurtherSuffix := CutIDSuffix(baseName)
+	return hasFurtherSuffix || IDFromName(baseName) != s.ID
+}
 
 // WithCanonicalName returns s with the name under which it is listed: NAME@UUID if it HasOwnID, or else
 // its BaseName. IDFromName of that name is s.ID. A stream whose name is unknown, and so empty or its ID, keeps that.

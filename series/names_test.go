@@ -61,7 +61,7 @@ func TestCanonicalName(t *testing.T) {
 		{Named("a"), "a"}, {Named("k::a"), "k::a"}, {Named("STATION@7/VA@1a2b"), "STATION@7/VA@1a2b"}, {Named(suffix), suffix},
 		{Stream{ID: id, Name: "a"}, "a" + suffix}, {Stream{ID: id, Name: "k::a"}, "k::a" + suffix},
 		{Named("a" + suffix), "a" + suffix}, {Named("a" + strings.ToUpper(suffix)), "a" + suffix},
-		{Named("a@" + IDFromName("a").String()), "a"},
+		{Named("a@" + IDFromName("a").String()), "a"}, {Named("a" + suffix + suffix), "a" + suffix + suffix},
 		{Stream{ID: LiteralID("k::a"), Name: "k::a"}, "k::a@" + LiteralID("k::a").String()},
 		{Stream{ID: LiteralID("a" + suffix), Name: "a" + suffix}, "a" + suffix + "@" + LiteralID("a"+suffix).String()},
 	} {

@@ -263,7 +263,8 @@ func checkStatusTags(t *testing.T, s *session, linked series.Stream) {
 // listForgedStreams returns the other streams, and their IDs under names within the prefixes.
 func listForgedStreams() (streams []series.Stream) {
 	for _, stream := range append(slices.Clone(otherStreams), otherDeleted) {
-		streams = append(streams, stream, series.Stream{ID: stream.ID, Name: "grid/sub7/alias"}, series.Named("grid/sub7/alias@"+stream.ID.String()))
+		streams = append(streams, stream, series.Stream{ID: stream.ID, Name: "grid/sub7/alias"}, series.Named("grid/sub7/alias@"+stream.ID.String()),
+			series.Named("grid/sub7/alias"+strings.Repeat("@"+stream.ID.String(), 2)))
 	}
 	return streams
 }

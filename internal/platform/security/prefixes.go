@@ -60,7 +60,19 @@ func (p Prefixes) compact() (distinct Prefixes) {
 
 // Contains reports whether p selects the stream called name.
 func (p Prefixes) Contains(name string) bool {
-	return len(p) == 0 || slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	return len(p) == 0 || slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) && !MayBeForged(name)
+}
+
+// MayBeForged reports whether release 0.5.0 let a token with prefixes store name for any ID, so that its prefix proves nothing.
+// Such a name has the form NAME@UUID@UUID with one UUID, or has lost the second suffix because it was too long.
+func MayBeForged(name string) bool {
+	baseName, id, hasID := series.CutIDSuffix(name)
+	if !hasID {
+		return false
+	}
+	_, innerID, hasInnerID := series.CutIDSuffix(baseName)
+	suffixBytes := len(name) - len(baseName)
+	return hasInnerID && innerID == id || len(name) <= series.MaxNameBytes && len(name)+suffixBytes > series.MaxNameBytes
 }
 
 // Intersect returns the prefixes of the streams that both p and other select, or false if there are none.

@@ -39,6 +39,27 @@ func TestCheckChange(t *testing.T) {
 	}
 }
 
+func TestRepeatedSuffixSelectsNoOtherStream(t *testing.T) {
+	prefixes := Prefixes{"a/", "k::"}
+	for _, other := range []string{"b/x", "j::x", "b/x@0f8fad5b-d9cb-469f-a165-70867728950e"} {
+		suffix := "@" + series.IDFromName(other).String()
+		for _, baseName := range []string{"a/x", "k::x", "a/" + strings.Repeat("x", series.MaxNameBytes-len(suffix)-2)} {
+			for _, suffixes := range []string{suffix + suffix, suffix + strings.ToUpper(suffix), suffix + suffix + suffix} {
+				forged := series.Named(baseName + suffixes)
+				require.True(t, forged.HasOwnID(), forged.Name)
+				require.True(t, series.HasCode(prefixes.CheckChange(forged), series.CodeForbidden), forged.Name)
+				storedName := forged.Name
+				if len(forged.BaseName()) == series.MaxNameBytes {
+					storedName = forged.BaseName()
+				}
+				require.False(t, prefixes.Contains(storedName), storedName)
+				require.True(t, Prefixes{}.Contains(storedName))
+			}
+		}
+		require.True(t, prefixes.Contains("a/x"+suffix))
+	}
+}
+
 func TestGrantsKeepTheirOwnPrefixes(t *testing.T) {
 	caller := Caller{Grants: []Grant{
 		{[]Scope{ScopeRead}, Prefixes{"a/", "b/x/"}}, {[]Scope{ScopeWrite}, Prefixes{"a/x/", "b/", "c/"}}, {[]Scope{ScopeDelete}, Prefixes{"d/"}},

@@ -49,8 +49,9 @@ func (r Reader) ResolveNames(ctx context.Context, names []string) ([]series.Stre
 
 // NameListedStream is series.Stream.WithCanonicalName, but a stream that a release up to 0.4.0 has stored keeps a name that resolves to it.
 func (r Reader) NameListedStream(stream series.Stream) series.Stream {
-	if stream.Name = stream.BaseName(); formernames.IsFormer(stream) && r.ResolveName(stream.Name).ID == stream.ID {
-		return stream
+	former := stream
+	if former.Name = stream.BaseName(); formernames.IsFormer(former) && r.ResolveName(former.Name).ID == former.ID {
+		return former
 	}
 	return stream.WithCanonicalName()
 }

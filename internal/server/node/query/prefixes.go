@@ -47,6 +47,9 @@ func (r restrictedSource) SnapshotStreams(ctx context.Context, ids []series.Stre
 	}
 	visit := func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
 		name, err := r.findName(ctx, targets[index], reader, exists)
+		if err == nil && security.MayBeForged(name) { // The caller may be the rightful reader, to whom the stream must not seem empty.
+			return series.Errorf(series.CodeForbidden, "stream %s has a name that belongs to no prefix; an administrator must copy it to its right name", ids[index])
+		}
 		if err == nil && r.prefixes.Contains(name) {
 			visible[index] = states[index]
 		}
