@@ -160,7 +160,12 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	go confirmVotersAsLeader(ctx, member.Server)
 	// A file that was created after this start would otherwise attest the next one.
 	go task.System.Repeat(ctx, attestationCheckInterval, func() { consumeAttestation(config.DataDirectory) })
-	go task.System.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
+	go task.System.Repeat(ctx, quotaCheckInterval, func() {
+		_ = guardCall(ctx, member.Server, func(ctx context.Context) error { // It fails only when the member stops.
+			reclaimSpace(ctx, member.Server)
+			return nil
+		})
+	})
 	// etcd closes its database only after an attached function has returned.
 	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory) })
 	go monitor.run(ctx, config.OnLeaderChange)
@@ -231,20 +236,22 @@ func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	for attempt := 1; server.IsLearner(); attempt++ {
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := server.PromoteMember(requestContext, uint64(server.MemberID()))
-		if cancel(); attempt%32 == 0 {
-			slog.Warn("the etcd learner is not yet promoted", "error", err)
+	return guardCall(ctx, server, func(ctx context.Context) error {
+		for attempt := 1; server.IsLearner(); attempt++ {
+			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+			_, err := server.PromoteMember(requestContext, uint64(server.MemberID()))
+			if cancel(); attempt%32 == 0 {
+				slog.Warn("the etcd learner is not yet promoted", "error", err)
+			}
+			if !task.System.Sleep(ctx, retryDelay) {
+				return context.Cause(ctx)
+			}
 		}
-		if !task.System.Sleep(ctx, retryDelay) {
-			return context.Cause(ctx)
-		}
-	}
-	// etcd commits its database every 100 ms. Until then, the disk would still rank as a learner's.
-	server.Backend().ForceCommit()
-	slog.Info("the etcd member is a voter", "member", server.MemberID().String())
-	return nil
+		// etcd commits its database every 100 ms. Until then, the disk would still rank as a learner's.
+		server.Backend().ForceCommit()
+		slog.Info("the etcd member is a voter", "member", server.MemberID().String())
+		return nil
+	})
 }
 
 func abortEtcd(member *embed.Etcd) {

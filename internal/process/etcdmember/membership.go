@@ -83,19 +83,7 @@ func (s *starter) leaveIfRemoved(ctx context.Context, server *etcdserver.EtcdSer
 
 // readLocalKey returns the value that server has applied, which is empty for an absent key.
 func readLocalKey(ctx context.Context, server *etcdserver.EtcdServer, key string) (string, error) {
-	var response *etcdserverpb.RangeResponse
-	var err error
-	isRead := make(chan struct{})
-	// A read of a closed database panics. etcd closes it only after an attached function has returned, and starts none while it stops.
-	server.GoAttach(func() {
-		defer close(isRead)
-		response, err = server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
-	})
-	select {
-	case <-isRead:
-	case <-server.StopNotify():
-		return "", errors.New("the etcd member has stopped")
-	}
+	response, err := readRange(ctx, server, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
 	if err != nil || len(response.Kvs) == 0 {
 		return "", err
 	}

@@ -15,9 +15,9 @@ import (
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"google.golang.org/grpc"
 
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
@@ -79,14 +79,15 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 	gate := &peerGate{opened: make(chan struct{})}
 	s.stopPeerServer = servePeers(listener, s.supervisor.addPromotionsHeader(gate), logOutput)
 	settings.ListenPeerUrls = nil
-	requests := newRequestGate()
-	settings.GRPCAdditionalServerOptions = append(slices.Clip(settings.GRPCAdditionalServerOptions), grpc.ChainUnaryInterceptor(requests.intercept))
+	started := make(chan *etcdserver.EtcdServer, 1) // etcd serves clients only if its start succeeds.
+	getServer := sync.OnceValue(func() *etcdserver.EtcdServer { return <-started })
+	settings.GRPCAdditionalServerOptions = slices.Concat(settings.GRPCAdditionalServerOptions, newGuardOptions(getServer))
 	member, err := embed.StartEtcd(&settings)
 	if err != nil {
 		s.stopPeerServer()
 		return nil, err
 	}
-	requests.closeWith(member.Server)
+	started <- member.Server
 	// A joining etcd takes its ID from the first member that answers, and one that lags can list a removed ID
 	// at this address. Raft would panic at a deposed leader's heartbeat for that ID, because the log is empty.
 	if id := uint64(member.Server.MemberID()); !settings.IsNewCluster() && id != s.unusedID {
@@ -94,7 +95,7 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		s.stopPeerServer()
 		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
 	}
-	gate.open(requests.wrapPeerHandler(donor{member.Server, s.DataDirectory}.wrapHandler(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))))
+	gate.open(guardPeerHandler(member.Server, donor{member.Server, s.DataDirectory}.wrapHandler(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))))
 	return member, nil
 }
 

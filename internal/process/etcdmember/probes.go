@@ -27,7 +27,7 @@ func (m *leaderMonitor) startRead(ctx context.Context) context.Context {
 	go func() {
 		defer endRead()
 		startTime := time.Now()
-		if _, err := m.server.Range(readContext, &etcdserverpb.RangeRequest{Key: []byte(addressKeyPrefix)}); err == nil {
+		if _, err := readRange(readContext, m.server, &etcdserverpb.RangeRequest{Key: []byte(addressKeyPrefix)}); err == nil {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			m.readTimes.Record(time.Now(), time.Since(startTime))

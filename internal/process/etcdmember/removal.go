@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -39,6 +41,9 @@ func Remove(ctx context.Context, client *clientv3.Client, name string) (voterNam
 		return nil, fmt.Errorf("without %s, %d of the %d remaining voters %v answer, expected at least %d; start them, or remove those that are down first",
 			name, len(endpoints), len(remaining), voterNames, cluster.Majority(len(remaining)))
 	}
+	if err := requireEmbeddedMember(ctx, client, endpoints[0]); err != nil {
+		return nil, err
+	}
 	client.SetEndpoints(endpoints...) // The removed member would stop before its reply.
 
 	operations := []clientv3.Op{clientv3.OpDelete(addressKeyPrefix + name)}
@@ -61,6 +66,21 @@ func Remove(ctx context.Context, client *clientv3.Client, name string) (voterNam
 			return nil, fmt.Errorf("remove the member %s; repeat the command: %w", name, errors.Join(err, ctx.Err()))
 		}
 	}
+}
+
+// requireEmbeddedMember refuses an external etcd, whose members can have the names of coordinators.
+func requireEmbeddedMember(ctx context.Context, client *clientv3.Client, endpoint string) error {
+	connection, err := client.Dial(endpoint)
+	if err != nil {
+		return fmt.Errorf("connect to the member at %s: %w", endpoint, err)
+	}
+	defer connection.Close()
+	if _, err = fetchValue(ctx, connection, getSuspectMethod); status.Code(err) == codes.Unimplemented {
+		return fmt.Errorf("the member at %s belongs to an external etcd, in which coordinators are not members; nothing was changed: only stop the coordinator", endpoint)
+	} else if err != nil {
+		return fmt.Errorf("ask the member at %s whether a coordinator embeds it: %w", endpoint, err)
+	}
+	return nil
 }
 
 // Readmit lets the removed member called name join again.
@@ -130,8 +150,8 @@ func listAnsweringEndpoints(ctx context.Context, client *clientv3.Client, member
 		if len(members[index].ClientURLs) == 0 {
 			return false
 		}
-		status, err := client.Status(ctx, members[index].ClientURLs[0])
-		return err == nil && status.Header.GetMemberId() == members[index].ID
+		response, err := client.Status(ctx, members[index].ClientURLs[0])
+		return err == nil && response.Header.GetMemberId() == members[index].ID
 	})
 	for range members {
 		if index, hasAnswered := calls.Next(); hasAnswered {

@@ -44,8 +44,8 @@ func dialMember(member *membership.Member, tlsConfig *tls.Config) (*clientv3.Cli
 	return clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, TLS: tlsConfig, Logger: zap.NewNop()})
 }
 
-func fetchValue(ctx context.Context, member *clientv3.Client, method string) (uint64, error) {
+func fetchValue(ctx context.Context, connection *grpc.ClientConn, method string) (uint64, error) {
 	var response wrapperspb.UInt64Value
-	err := member.ActiveConnection().Invoke(ctx, "/"+serviceName+"/"+method, new(emptypb.Empty), &response)
+	err := connection.Invoke(ctx, "/"+serviceName+"/"+method, new(emptypb.Empty), &response)
 	return response.Value, err
 }

@@ -141,7 +141,7 @@ func (v *supervisor) recordVoter(ctx context.Context) error {
 	v.mutex.Unlock()
 	go func() {
 		for ctx.Err() == nil {
-			if _, err := server.Range(newRequestContext(ctx), &etcdserverpb.RangeRequest{Key: []byte("/"), CountOnly: true}); err == nil {
+			if _, err := readRange(newRequestContext(ctx), server, &etcdserverpb.RangeRequest{Key: []byte("/"), CountOnly: true}); err == nil {
 				v.mutex.Lock()
 				defer v.mutex.Unlock()
 				v.hasVoted = v.hasVoted || v.server == server

@@ -93,7 +93,7 @@ func (v *voterLinks) openLink(id types.ID) (*voterLink, error) {
 // fetchSuspect returns the leader that a voter suspects, or zero.
 func (v *voterLinks) fetchSuspect(ctx context.Context, link *voterLink) (types.ID, error) {
 	startTime := time.Now()
-	suspect, err := fetchValue(ctx, link.client, getSuspectMethod)
+	suspect, err := fetchValue(ctx, link.client.ActiveConnection(), getSuspectMethod)
 	if err != nil {
 		return 0, err
 	}
@@ -186,6 +186,6 @@ func (v *voterLinks) fetchLatency(ctx context.Context, id types.ID) time.Duratio
 	if err != nil {
 		return 0
 	}
-	latency, _ := fetchValue(ctx, link.client, getLatencyMethod)
+	latency, _ := fetchValue(ctx, link.client.ActiveConnection(), getLatencyMethod)
 	return time.Duration(latency)
 }
