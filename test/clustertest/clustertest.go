@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/clustertest/cpupool"
 	"github.com/phasordb/phasordb/test/clustertest/testport"
 )
 
@@ -32,11 +33,11 @@ var buildOnce = sync.OnceValue(func() error { return localcluster.BuildBinary(co
 // Main runs the tests of a package that has one cluster at a time. It first waits for the CPUs
 // of that cluster, so the wait counts against no timeout of a test.
 func Main(m *testing.M) {
-	locks, err := reserveMachineCPUs(FullLoadCPUCount)
+	reservation, err := cpupool.Reserve(FullLoadCPUCount)
 	if err != nil {
 		log.Fatal(err)
 	}
-	defer locks.release()
+	defer reservation.Release()
 	runTests(m)
 }
 
@@ -82,6 +83,12 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 	config.RangeCount = cmp.Or(config.RangeCount, rangeCount)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
+	measureUsage := cpupool.StartMeasurement()
+	t.Cleanup(func() {
+		if usage := measureUsage(); t.Failed() {
+			t.Logf("since the start of the cluster, the CPUs were %.0f%% idle, and their host withheld %.0f%%", 100*usage.IdleShare, 100*usage.StolenShare)
+		}
+	})
 	cluster, err := localcluster.Start(ctx, config)
 	if err != nil {
 		t.Fatal(err)

@@ -80,8 +80,9 @@ func TestFailedAggregatorIsReplacedAndOverwritesNothingWhenItResumes(t *testing.
 func TestAggregatedProducerKeepsTheScopesAndTheNameOfItsToken(t *testing.T) {
 	const nodeCount = 8
 	t.Parallel()
-	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
-	secured := clustertest.Start(t, localcluster.Config{NodeCount: nodeCount, Secure: true})
+	config := localcluster.Config{NodeCount: nodeCount, Secure: true}
+	clustertest.ReserveCPUs(t, clustertest.ScaleCPUCount(clustertest.LightLoadCPUCount, config))
+	secured := clustertest.Start(t, config)
 	credentials := secured.Credentials()
 	secret, err := security.CreateToken(credentials.TokensFile, "collector", []security.Scope{security.ScopeWrite})
 	require.NoError(t, err)

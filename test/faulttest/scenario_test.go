@@ -74,10 +74,10 @@ func makeConfig(nodeArguments ...string) localcluster.Config {
 func startCluster(t *testing.T, config localcluster.Config) *scenario {
 	t.Helper()
 	t.Parallel()
-	if slices.Contains(longTests, t.Name()) {
-		clustertest.ReserveCPUsEarly(t, clustertest.FullLoadCPUCount)
+	if cpuCount := clustertest.ScaleCPUCount(clustertest.FullLoadCPUCount, config); slices.Contains(longTests, t.Name()) {
+		clustertest.ReserveCPUsEarly(t, cpuCount)
 	} else {
-		clustertest.ReserveCPUs(t, clustertest.FullLoadCPUCount)
+		clustertest.ReserveCPUs(t, cpuCount)
 	}
 	s := &scenario{t: t, cluster: clustertest.Start(t, config), dialer: transport.NewDialer(nil, "")}
 	t.Cleanup(s.dialer.Close)

@@ -33,7 +33,7 @@ type testCluster struct {
 func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	t.Helper()
 	t.Parallel()
-	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
+	clustertest.ReserveCPUs(t, clustertest.ScaleCPUCount(clustertest.LightLoadCPUCount, config))
 	config.CommandPrefix = clustertest.GetUnprivilegedPrefix()
 	return &testCluster{clustertest.Start(t, config), t}
 }

@@ -91,12 +91,24 @@ func (l *layout) applyConfig(config Config) error {
 	case config.JournalGroupCount != 0 && config.JournalGroupCount < l.JournalGroupCount:
 		return fmt.Errorf("%d journal groups hold data, requested %d", l.JournalGroupCount, config.JournalGroupCount)
 	}
+	l.applyCounts(config)
+	return nil
+}
+
+func (l *layout) applyCounts(config Config) {
 	l.NodeCount = cmp.Or(config.NodeCount, l.NodeCount, max(defaultNodeCount, defaultNodesPerSite*l.Sites.GetFullSiteCount()))
 	l.CoordinatorCount = cmp.Or(config.CoordinatorCount, l.CoordinatorCount, l.Sites.GetDefaultMemberCount())
 	l.JournalGroupCount = cmp.Or(config.JournalGroupCount, l.JournalGroupCount, 1)
 	l.JournalGroupSize = cmp.Or(config.JournalGroupSize, l.JournalGroupSize, l.Sites.GetDefaultMemberCount())
 	l.RangeCount = cmp.Or(config.RangeCount, l.RangeCount, defaultRangesPerNode*l.NodeCount)
-	return nil
+}
+
+// CountProcesses returns the number of servers of a new cluster.
+func (c Config) CountProcesses() int {
+	l := &layout{Sites: c.Sites}
+	l.Sites.Count = cmp.Or(l.Sites.Count, 1)
+	l.applyCounts(c)
+	return l.NodeCount + l.CoordinatorCount + l.JournalGroupCount*l.JournalGroupSize
 }
 
 // listenerNames returns the key in Ports of every listener.

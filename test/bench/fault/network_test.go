@@ -22,13 +22,14 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/bench/link"
 	"github.com/phasordb/phasordb/test/bench/workload"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 func TestMain(m *testing.M) {
 	if err := link.EnterPrivateNamespace(); err != nil {
 		log.Printf("the tests of network faults will be skipped: %v", err)
 	}
-	m.Run()
+	clustertest.Main(m)
 }
 
 // startEndpoint starts a server that reads a request, and replies with as many bytes as its query says.
