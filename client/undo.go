@@ -26,7 +26,7 @@ func (c *Client) ListDeletions(ctx context.Context, filter series.DeletionFilter
 	}
 	var mutex sync.Mutex
 	err := c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
-		request := &pb.ListDeletionsRequest{Ids: ids, Prefix: filter.Prefix, Since: filter.Since}
+		request := &pb.ListDeletionsRequest{Ids: ids, Prefix: filter.Prefix, Since: filter.Since, DeletesStream: filter.DeletesStream}
 		for _, index := range ranges {
 			if len(filter.Streams) == 0 || streamsByRange[index] != nil {
 				request.Ranges = append(request.Ranges, index)
@@ -45,7 +45,9 @@ func (c *Client) ListDeletions(ctx context.Context, filter series.DeletionFilter
 		for _, deletion := range response.GetDeletions() {
 			listed := deletion.ToSeries()
 			listed.Stream = c.reader.NameListedStream(listed.Stream)
-			deletions = append(deletions, listed)
+			if listed.DeletesStream || !filter.DeletesStream {
+				deletions = append(deletions, listed)
+			}
 		}
 		return err
 	})

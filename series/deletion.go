@@ -22,6 +22,8 @@ type Deletion struct {
 	Interval Interval
 	// DeletesStream reports that the name and the tags were deleted too. Interval is then AllTime.
 	DeletesStream bool
+	// With DeletesStream, a retention rule had removed points of the stream before ExpiredBefore. It is MinTime if none had, and EndOfTime if that is unknown.
+	ExpiredBefore int64
 }
 
 // DeletionFilter selects the deletions that satisfy all of its fields. The zero value selects all.
@@ -32,4 +34,6 @@ type DeletionFilter struct {
 	Prefix string
 	// Since is the earliest Deletion.Time.
 	Since int64
+	// DeletesStream selects only the deletions of whole streams.
+	DeletesStream bool
 }

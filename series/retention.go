@@ -20,8 +20,9 @@ const (
 	maxRulePrefixBytes = 512
 )
 
-// RetentionRule says how long the data of the streams is kept whose names start with Prefix. Of several rules, that with the longest prefix applies.
+// RetentionRule says how long the data of the streams under Prefix is kept. Of several rules, that with the longest prefix applies.
 type RetentionRule struct {
+	// Prefix is a whole name, or ends at a "/" or "::" of one. The rule of "dist/sub7" deletes nothing of "dist/sub70/V".
 	Prefix string
 	// RawAge is the age at which points are deleted, or 0 to keep them.
 	RawAge time.Duration
@@ -102,7 +103,7 @@ type ExpiringStream struct {
 // MaxPreviewedStreams bounds RetentionPreview.Largest.
 const MaxPreviewedStreams = 1000
 
-// RetentionPreview describes the streams whose rule a change sets or removes, as the rules after that change would treat them now.
+// RetentionPreview describes the streams whose rule a change sets or alters, as the rules after that change would treat them now.
 type RetentionPreview struct {
 	// StreamCount includes the streams without expired data, unlike ExpiringStreamCount.
 	StreamCount, ExpiringStreamCount uint64

@@ -27,7 +27,7 @@ type retentionCommand struct {
 type generalRetentionCommand struct {
 	connectionFlags
 	Age string `arg:"" optional:"" help:"A duration such as 730d, or 'off' to keep all points. The default is to print the rules."`
-	Yes bool   `help:"Confirm the deletion of all points that are older than the age."`
+	Yes bool   `help:"Confirm the deletion of the points that are older than the age."`
 }
 
 func (c *generalRetentionCommand) Run(ctx context.Context) (err error) {
@@ -38,7 +38,7 @@ func (c *generalRetentionCommand) Run(ctx context.Context) (err error) {
 		}
 	}
 	if retention > 0 && !c.Yes {
-		return fmt.Errorf("a retention of %s permanently deletes %s; pass --yes to confirm", c.Age, describeExpiredPoints(retention))
+		return fmt.Errorf("a retention of %s permanently deletes %s; pass --yes to confirm", c.Age, describeExpiredPoints("all streams without another rule", retention))
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		if c.Age != "" && retention == 0 {
@@ -81,7 +81,7 @@ func printRetentionRules(rules []series.RetentionRule, err error) error {
 	case len(rules) == 0:
 		fmt.Println("Retention is off: the cluster keeps all points.")
 	case len(rules) == 1 && rules[0] == series.RetentionRule{RawAge: rules[0].RawAge}:
-		fmt.Printf("Retention is %s: the cluster deletes %s.\n", textformat.FormatDuration(rules[0].RawAge), describeExpiredPoints(rules[0].RawAge))
+		fmt.Printf("Retention is %s: the cluster deletes %s.\n", textformat.FormatDuration(rules[0].RawAge), describeExpiredPoints("all streams", rules[0].RawAge))
 	default:
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "PREFIX\tRAW\tSTATISTICS")
@@ -94,14 +94,14 @@ func printRetentionRules(rules []series.RetentionRule, err error) error {
 	return nil
 }
 
-func describeExpiredPoints(retention time.Duration) string {
-	return "the points of all streams before " + time.Now().Add(-retention).UTC().Format(time.RFC3339) + ", and later ones as they reach that age"
+func describeExpiredPoints(streams string, retention time.Duration) string {
+	return "the points of " + streams + " before " + time.Now().Add(-retention).UTC().Format(time.RFC3339) + ", and later ones as they reach that age"
 }
 
 // ruleFlags are shared by the commands that change one rule.
 type ruleFlags struct {
 	connectionFlags
-	Prefix *string `required:"" help:"The start of the names of the streams. With '', the rule is that of all streams without another."`
+	Prefix *string `required:"" help:"The name of a stream, or the start of names up to a / or ::. With '', the rule is that of all streams without another."`
 	DryRun bool    `help:"Print the streams and the bytes that would be deleted now, and change nothing."`
 	Yes    bool    `help:"Confirm the deletion of data that is already too old."`
 }

@@ -28,6 +28,7 @@ type Deletion struct {
 	Stream        *Stream                `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"` // Without tags.
 	Interval      *Interval              `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
 	DeletesStream bool                   `protobuf:"varint,5,opt,name=deletes_stream,json=deletesStream,proto3" json:"deletes_stream,omitempty"`
+	ExpiredBefore *int64                 `protobuf:"fixed64,6,opt,name=expired_before,json=expiredBefore,proto3,oneof" json:"expired_before,omitempty"` // See series.Deletion. Release 0.5.0 omits it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +98,13 @@ func (x *Deletion) GetDeletesStream() bool {
 	return false
 }
 
+func (x *Deletion) GetExpiredBefore() int64 {
+	if x != nil && x.ExpiredBefore != nil {
+		return *x.ExpiredBefore
+	}
+	return 0
+}
+
 // A deletion must satisfy each field that is not empty.
 type ListDeletionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -105,6 +113,7 @@ type ListDeletionsRequest struct {
 	Streams       [][]byte               `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"` // 16-byte IDs.
 	Prefix        string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Since         int64                  `protobuf:"fixed64,5,opt,name=since,proto3" json:"since,omitempty"`
+	DeletesStream bool                   `protobuf:"varint,6,opt,name=deletes_stream,json=deletesStream,proto3" json:"deletes_stream,omitempty"` // Release 0.5.0 ignores it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +181,13 @@ func (x *ListDeletionsRequest) GetSince() int64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *ListDeletionsRequest) GetDeletesStream() bool {
+	if x != nil {
+		return x.DeletesStream
+	}
+	return false
 }
 
 type ListDeletionsResponse struct {
@@ -408,19 +424,22 @@ var File_phasordb_v1_undo_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_undo_proto_rawDesc = "" +
 	"\n" +
-	"\x16phasordb/v1/undo.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/ticket.proto\"\xb5\x01\n" +
+	"\x16phasordb/v1/undo.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/ticket.proto\"\xf4\x01\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12+\n" +
 	"\x06stream\x18\x03 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x121\n" +
 	"\binterval\x18\x04 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12%\n" +
-	"\x0edeletes_stream\x18\x05 \x01(\bR\rdeletesStream\"\x88\x01\n" +
+	"\x0edeletes_stream\x18\x05 \x01(\bR\rdeletesStream\x12*\n" +
+	"\x0eexpired_before\x18\x06 \x01(\x10H\x00R\rexpiredBefore\x88\x01\x01B\x11\n" +
+	"\x0f_expired_before\"\xaf\x01\n" +
 	"\x14ListDeletionsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x18\n" +
 	"\astreams\x18\x03 \x03(\fR\astreams\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x10R\x05since\"L\n" +
+	"\x05since\x18\x05 \x01(\x10R\x05since\x12%\n" +
+	"\x0edeletes_stream\x18\x06 \x01(\bR\rdeletesStream\"L\n" +
 	"\x15ListDeletionsResponse\x123\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\"\x9f\x01\n" +
 	"\x14UndoDeletionsRequest\x123\n" +
@@ -478,6 +497,7 @@ func file_phasordb_v1_undo_proto_init() {
 	}
 	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_ticket_proto_init()
+	file_phasordb_v1_undo_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

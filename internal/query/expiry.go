@@ -107,10 +107,9 @@ func (e *Executor) alignToStatistics(ctx context.Context, ids []series.StreamID,
 	return grid, err
 }
 
-// ReadFlags returns the times in interval that the windows of each of streams omit by default,
-// or nil if it has no status stream, or its status words have expired. It fails if it cannot find out.
+// ReadFlags returns the times in interval that the windows of each of streams omit by default, or nil if it has no status stream.
+// The span of a result covers only the status words that remain. It fails if it cannot find out.
 func (e *Executor) ReadFlags(ctx context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
-	e.WatchExpiry()
 	stored, reader := convertToQuantities(streams), e.newQuantityReader(series.BadStatusMask)
 	_, err := quantity.FindOptionalStatusStreams(ctx, e.Reader, stored)
 	if err == nil {
@@ -119,14 +118,5 @@ func (e *Executor) ReadFlags(ctx context.Context, streams []series.Stream, inter
 	if err != nil {
 		return nil, err
 	}
-	flags, err := reader.ReadFlags(ctx, stored, interval)
-	expired := e.expiry.copyEnds()
-	for index := range flags {
-		if status := stored[index].GetStatusStream(); status != nil {
-			if _, hasExpired := expired[status.ID]; hasExpired {
-				flags[index] = nil
-			}
-		}
-	}
-	return flags, err
+	return reader.ReadFlags(ctx, stored, interval)
 }

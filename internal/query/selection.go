@@ -256,8 +256,8 @@ func (e *Executor) limitToData(ctx context.Context, ids []series.StreamID, bound
 	if !bounds.OmitsStart && !bounds.OmitsEnd {
 		return interval, nil
 	}
-	if bounds.OmitsStart && e.expiry != nil { // No later read covers the expired times, so none would report them.
-		if _, err := e.Reader.HasConflicts(ctx, ids, series.Interval{Start: series.MinTime, End: series.MinTime + 1}); err != nil {
+	if e.expiry != nil && interval.Start < interval.End { // The result can exclude the expired times, so that no later read would report them.
+		if err := e.Reader.ProbeExpiry(ctx, ids, interval.Start); err != nil {
 			return interval, err
 		}
 	}

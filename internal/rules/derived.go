@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/platform/task"
-	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -54,6 +52,8 @@ type derivedProgress struct {
 	overlapped intervalSet
 	// outputEnd follows every point of the output that is stored or sent. A job that starts there has nothing to compare.
 	outputEnd int64
+	// deletedInputIDs has an element for each deletion of a whole input that the subscription has reported, until a job has recorded its expiry.
+	deletedInputIDs []series.StreamID
 	// evaluationMutex guards the buffers of the quantity.
 	evaluationMutex sync.Mutex
 }
@@ -66,6 +66,9 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 		return err
 	}
 	if err := r.emptyOrphans(ctx, saved); err != nil {
+		return err
+	}
+	if err := r.recordInputs(ctx, saved); err != nil {
 		return err
 	}
 	for _, planned := range instances {
@@ -95,44 +98,12 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 	return err
 }
 
-// emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.
-func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoint) error {
-	orphans := maps.Clone(saved.Streams)
-	for _, planned := range r.instances {
-		delete(orphans, planned.output.ID)
-	}
-	var ids []series.StreamID
-	for id, record := range orphans {
-		ids = append(append(ids, id), record.InputIDs...)
-	}
-	known := newCatalog(r.connection)
-	if _, err := known.Describe(ctx, ids); err != nil {
-		return err
-	}
-	for previousCount := -1; len(orphans) != previousCount; {
-		previousCount = len(orphans)
-		for id, record := range orphans {
-			output := known.streams[id]
-			if output == nil || !slices.ContainsFunc(record.InputIDs, func(input series.StreamID) bool { return known.streams[input] == nil }) ||
-				!slices.ContainsFunc(r.rules, func(rule Rule) bool { return rule.Name == output.Tags[selection.RuleTag] }) {
-				continue
-			}
-			if _, err := r.writer.DeleteInterval(ctx, *output, series.AllTime); err != nil {
-				return err
-			}
-			known.streams[id] = nil
-			delete(orphans, id)
-		}
-	}
-	return r.writer.Flush(ctx)
-}
-
 // restoreProgress makes all points of an instance pending unless saved applies to it.
 func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckpoint) error {
 	var ids []series.StreamID
 	var owners []int
 	for index, planned := range r.instances {
-		r.progress[index].outputEnd = r.feed.tails[planned.output.ID].start
+		r.progress[index].outputEnd, r.progress[index].deletedInputIDs = r.feed.tails[planned.output.ID].start, saved.Streams[planned.output.ID].DeletedInputIDs
 		if record := saved.Streams[planned.output.ID]; record.Fingerprint == planned.fingerprint && saved.Cursor != "" {
 			r.progress[index].backlog.add(record.Pending...)
 		} else {
@@ -186,10 +157,24 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) {
 			r.progress[index].changed.add(intersectIntervals(interval, r.instances[index].rule.getStoredInterval()))
 		})
+		r.recordDeletedInputs(batch.Changes)
 		r.cursor = batch.Cursor
 	}))
 	group.Wait()
 	return cmp.Or(r.saveCheckpoint(), context.Cause(ctx))
+}
+
+// recordDeletedInputs requires the mutex.
+func (r *derivedRunner) recordDeletedInputs(changes []series.Change) {
+	for _, change := range changes {
+		for column := 0; change.Kind == series.StreamDeleted && column < len(change.Streams); column++ {
+			if id := change.Streams[column].ID; r.feed.tails[id] != nil {
+				for _, index := range r.feed.tails[id].readers {
+					r.progress[index].deletedInputIDs = append(r.progress[index].deletedInputIDs, id)
+				}
+			}
+		}
+	}
 }
 
 func (r *derivedRunner) saveCheckpoint() error {
@@ -198,6 +183,7 @@ func (r *derivedRunner) saveCheckpoint() error {
 	pendingCount := 0
 	for index, planned := range r.instances {
 		progress, record := &r.progress[index], derivedRecord{Fingerprint: planned.fingerprint, InputIDs: planned.inputIDs}
+		record.DeletedInputIDs = progress.deletedInputIDs
 		record.Pending.add(slices.Concat(progress.changed, progress.backlog, progress.deferred, intervalSet{progress.liveJob, progress.backlogJob})...)
 		if checkpoint.Streams[planned.output.ID] = record; len(progress.backlog) > 0 || progress.backlogJob != (series.Interval{}) {
 			pendingCount++
@@ -335,11 +321,18 @@ func (r *derivedRunner) finishBacklogJobs(ctx context.Context, jobs []job, readE
 func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readError error) (finish func() []series.Interval) {
 	unfinished, deletions, failures := make([]series.Interval, len(jobs)), make([]*client.Ack, len(jobs)), make([]error, len(jobs))
 	var runs []client.Run
+	differences := make([]difference, len(jobs))
 	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
-		current := &jobs[offset]
-		var expected series.Points
-		expected, unfinished[offset] = r.computeExpected(ctx, current)
-		deleted, written := comparePoints(current.getPoints(current.instance.output.ID, current.interval), expected, current.findExpiredEnd(slices.Concat(current.instance.inputIDs, current.instance.statusIDs)))
+		current, found := &jobs[offset], &differences[offset]
+		found.expected, unfinished[offset] = r.computeExpected(ctx, current)
+		found.actual = current.getPoints(current.instance.output.ID, current.interval)
+		found.deleted = found.findDeletion(current.findExpiredEnd(slices.Concat(current.instance.inputIDs, current.instance.statusIDs)))
+	}
+	if readError == nil {
+		r.limitDeletions(ctx, jobs, differences, failures)
+	}
+	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
+		current, deleted, written := &jobs[offset], differences[offset].deleted, differences[offset].takeWrittenPoints()
 		if deleted.Start < deleted.End {
 			deletions[offset], failures[offset] = r.writer.DeleteInterval(ctx, current.instance.output, deleted)
 		}
@@ -372,6 +365,41 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 	}
 }
 
+// difference has the stored and the computed points of a job. One deletion and a later write turn the former into the latter.
+type difference struct {
+	actual, expected series.Points
+	deleted          series.Interval
+}
+
+// limitDeletions removes from the deletions of jobs the points that may not be computable again. A job that cannot find out
+// deletes nothing, and gets an element of failures. Without a deletion, it needs no request.
+func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differences []difference, failures []error) {
+	var ids []series.StreamID
+	deletedIDs := map[int][]series.StreamID{}
+	r.mutex.Lock()
+	for offset, current := range jobs {
+		if reported, deleted := r.progress[current.index].deletedInputIDs, differences[offset].deleted; len(reported) > 0 || deleted.Start < deleted.End {
+			ids, deletedIDs[offset] = append(append(ids, current.instance.output.ID), current.instance.inputIDs...), reported
+		}
+	}
+	r.mutex.Unlock()
+	histories, err := readHistories(ctx, r.connection, ids)
+	for offset, reported := range deletedIDs {
+		found, start, progress := &differences[offset], series.EndOfTime, &r.progress[jobs[offset].index]
+		if failures[offset] = err; err == nil {
+			start, failures[offset] = r.findDeletableStart(ctx, jobs[offset].index, histories, reported)
+		}
+		r.mutex.Lock()
+		if failures[offset] != nil {
+			start = series.EndOfTime
+		} else if slices.Equal(progress.deletedInputIDs, reported) {
+			progress.deletedInputIDs = nil
+		}
+		r.mutex.Unlock()
+		found.deleted = found.findDeletion(max(start, found.deleted.Start))
+	}
+}
+
 // computeExpected returns the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
 // It omits those whose status word may have expired, because they can be filler.
 func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expected series.Points, withheld series.Interval) {
@@ -380,7 +408,8 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	defer progress.evaluationMutex.Unlock()
 	expected, err := current.evaluate(intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
-		r.reportFailure(ctx, "a derived stream has no samples", err)
+		r.reportFailure(ctx, "a derived stream cannot be computed, and keeps its points", err)
+		expected = current.selectOutputNearInputs()
 	}
 	now := time.Now().UnixNano()
 	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.checkStatusWords(expected.Times, nil)
@@ -397,23 +426,29 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	return selectPoints(expected, isKept), withheld
 }
 
-// comparePoints returns one deletion, which is inverted if none is needed, and a later write that turn actual into expected.
-// Nothing before expiredEnd is deleted, because it cannot be computed again.
-func comparePoints(actual, expected series.Points, expiredEnd int64) (deleted series.Interval, written series.Points) {
-	deleted = series.Interval{Start: series.EndOfTime, End: series.MinTime}
-	isWritten, next := slices.Repeat([]bool{true}, len(expected.Times)), 0
-	for index, actualTime := range actual.Times {
-		for next < len(expected.Times) && expected.Times[next] < actualTime {
+// findDeletion covers the points of actual from start on that expected lacks. The result is inverted if there are none.
+func (d *difference) findDeletion(start int64) series.Interval {
+	deleted, next := series.Interval{Start: series.EndOfTime, End: series.MinTime}, 0
+	for _, actualTime := range d.actual.Times {
+		for next < len(d.expected.Times) && d.expected.Times[next] < actualTime {
 			next++
 		}
-		if next < len(expected.Times) && expected.Times[next] == actualTime {
-			isWritten[next] = math.Float64bits(actual.Values[index]) != math.Float64bits(expected.Values[next])
-		} else if actualTime >= expiredEnd {
+		if actualTime >= start && (next == len(d.expected.Times) || d.expected.Times[next] != actualTime) {
 			deleted = uniteIntervals(deleted, series.Interval{Start: actualTime, End: actualTime + 1})
 		}
 	}
-	for index, expectedTime := range expected.Times {
-		isWritten[index] = isWritten[index] || expectedTime >= deleted.Start && expectedTime < deleted.End
+	return deleted
+}
+
+// takeWrittenPoints returns the points of expected that actual lacks after the deletion, in the memory of expected.
+func (d *difference) takeWrittenPoints() series.Points {
+	isWritten, next := make([]bool, len(d.expected.Times)), 0
+	for index, expectedTime := range d.expected.Times {
+		for next < len(d.actual.Times) && d.actual.Times[next] < expectedTime {
+			next++
+		}
+		isWritten[index] = next == len(d.actual.Times) || d.actual.Times[next] != expectedTime ||
+			math.Float64bits(d.actual.Values[next]) != math.Float64bits(d.expected.Values[index]) || expectedTime >= d.deleted.Start && expectedTime < d.deleted.End
 	}
-	return deleted, selectPoints(expected, isWritten)
+	return selectPoints(d.expected, isWritten)
 }

@@ -56,6 +56,18 @@ func (j *job) evaluate(interval series.Interval) (series.Points, error) {
 	return slicePoints(points, interval), nil
 }
 
+// selectOutputNearInputs returns the stored points of the output for which each input still has a sample within maxTolerance.
+// They replace the result of a failed evaluation, which does not show that they are wrong.
+func (j *job) selectOutputNearInputs() series.Points {
+	stored := j.getPoints(j.instance.output.ID, j.interval)
+	isNear := make([]bool, len(stored.Times))
+	for row, rowTime := range stored.Times {
+		nearby := widenInterval(series.Interval{Start: rowTime, End: rowTime + 1}, maxTolerance)
+		isNear[row] = !slices.ContainsFunc(j.instance.inputIDs, func(id series.StreamID) bool { return len(j.getPoints(id, nearby).Times) == 0 })
+	}
+	return selectPoints(series.Points{Times: slices.Clone(stored.Times), Values: slices.Clone(stored.Values)}, isNear)
+}
+
 // checkStatusWords reports for each of times, which are in order, whether every status stream has a word there that flags nothing, and is not in formerFlags.
 func (j *job) checkStatusWords(times []int64, formerFlags flaggedTimes) []bool {
 	i := j.instance

@@ -192,7 +192,9 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 		}
 	}
 	tags := maps.Clone(planned.quantity.Stream.Tags)
-	if planned.rule.isAlarm() {
+	delete(tags, keptBeforeTag)
+	if tags[inputsTag] = formatInputIDs(planned.inputIDs); planned.rule.isAlarm() {
+		delete(tags, inputsTag)
 		maps.DeleteFunc(tags, func(key, _ string) bool { return slices.Contains(relevantTags, key) || key == "rate" })
 		tags["kind"] = "alarm"
 	}

@@ -232,4 +232,6 @@ type derivedRecord struct {
 	Fingerprint uint64            `json:"fingerprint"`
 	InputIDs    []series.StreamID `json:"input_ids"`
 	Pending     intervalSet       `json:"pending,omitempty"`
+	// DeletedInputIDs is derivedProgress.deletedInputIDs.
+	DeletedInputIDs []series.StreamID `json:"deleted_input_ids,omitempty"`
 }

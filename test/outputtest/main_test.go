@@ -41,6 +41,7 @@ func TestOutputs(t *testing.T) {
 	t.Run("duplicates", f.testDuplicateCollectors)
 	t.Run("ratio", f.testChangedRatio)
 	t.Run("expiry", f.testExpiredInputs)
+	t.Run("former", f.testFormerInputs)
 	t.Run("refusals", f.testRefusedRules)
 	t.Run("live", f.testLive)
 }

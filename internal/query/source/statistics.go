@@ -16,6 +16,12 @@ func (r Reader) WithStatistics() Reader {
 	return r
 }
 
+// ProbeExpiry calls ObserveExpiry for each of ids whose data from start on has expired in part.
+func (r Reader) ProbeExpiry(ctx context.Context, ids []series.StreamID, start int64) error {
+	_, err := r.HasConflicts(ctx, ids, series.Interval{Start: start, End: start + 1})
+	return err
+}
+
 // DescribeStatistics returns the extent of the rollups that the windows of each of ids use. Without UsesStatistics, they use none.
 func (r Reader) DescribeStatistics(ctx context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
 	extents := make([]rollup.Extent, len(ids))

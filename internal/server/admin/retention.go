@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -53,7 +52,7 @@ func (s *Service) PreviewRetention(ctx context.Context, request *pb.PreviewReten
 		total.Add(preview)
 	}
 	if len(request.Ranges) > 0 {
-		err = s.previewRanges(ctx, request.Ranges, next.ListRetentionRules(), rule.Prefix, addPreview)
+		err = s.previewRanges(ctx, request.Ranges, state.Settings.ListRetentionRules(), next.ListRetentionRules(), rule.Prefix, addPreview)
 	} else {
 		err = s.snapshots.CallOwners(ctx, listRangeIndexes(state), func(ctx context.Context, owner peer.Node, owned []uint32) error {
 			response, err := owner.PreviewRetention(ctx, &pb.PreviewRetentionRequest{Rule: request.Rule, RemovesRule: request.RemovesRule, Ranges: owned})
@@ -74,8 +73,10 @@ func listRangeIndexes(state *cluster.State) []uint32 {
 	return indexes
 }
 
-// previewRanges applies rules to the streams with prefix that have no rule of a longer one.
-func (s *Service) previewRanges(ctx context.Context, indexes []uint32, rules maintenance.Rules, prefix string, emit func(series.RetentionPreview)) error {
+// previewRanges applies rules to the streams whose rule has prefix, or differs from that in previous.
+func (s *Service) previewRanges(ctx context.Context, indexes []uint32, previous, rules maintenance.Rules, prefix string,
+	emit func(series.RetentionPreview),
+) error {
 	owner, err := s.getOwner()
 	if err != nil {
 		return err
@@ -90,7 +91,7 @@ func (s *Service) previewRanges(ctx context.Context, indexes []uint32, rules mai
 	return s.scheduler.ForEach(ctx, len(records), maxPreviewedRanges, func(ctx context.Context, index int) (err error) {
 		var preview series.RetentionPreview
 		preview.Largest, err = s.trees.EstimateExpiry(ctx, records[index].Root, func(stream series.Stream) tree.Cutoffs {
-			if applied, _ := rules.FindRule(stream); len(applied.Prefix) > len(prefix) || !strings.HasPrefix(stream.WithCanonicalName().Name, prefix) {
+			if applied := rules.FindRule(stream); applied.Prefix != prefix && applied == previous.FindRule(stream) {
 				return tree.NewCutoffs(series.MinTime)
 			}
 			preview.StreamCount++

@@ -76,22 +76,16 @@ func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, s
 type expiryScope struct {
 	settings cluster.Settings
 	indexes  []uint32
-	// cutoffs has an element for each rule with statistics.
-	cutoffs []int64
+	cutoffs  []int64
 }
 
 // flushBeforeExpiry returns the ranges of a pass. Unless it fails, their trees hold each write, deletion and tag that was acknowledged
 // before the points became due at now. A rollup cannot be corrected, so a mutation that is still buffered would be lost, or remove its whole window.
 func (s *Service) flushBeforeExpiry(ctx context.Context, owner Owner, settings cluster.Settings, now int64) ([]uint32, error) {
-	scope, last := expiryScope{settings: settings}, s.flushedScope
+	scope, last := expiryScope{settings: settings, cutoffs: Rules(settings.ListRetentionRules()).listSummarizedCutoffs(now)}, s.flushedScope
 	for _, record := range s.ConfigStore.Snapshot().Ranges {
 		if record.Owner == owner.GetJournal().ID && len(record.Pending) == 0 {
 			scope.indexes = append(scope.indexes, record.Index)
-		}
-	}
-	for _, rule := range settings.ListRetentionRules() {
-		if rule.StatisticsWidth > 0 {
-			scope.cutoffs = append(scope.cutoffs, computeSummarizedCutoff(rule, now))
 		}
 	}
 	if len(scope.cutoffs) == 0 || settings == last.settings && slices.Equal(scope.indexes, last.indexes) && slices.Equal(scope.cutoffs, last.cutoffs) {

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -13,25 +14,70 @@ import (
 // Rules are retention rules in the order of their prefixes.
 type Rules []series.RetentionRule
 
-// FindRule returns the rule with the longest prefix of the name of stream. A stream
-// without a name can be any, so it has a rule only if one without statistics covers all names.
-func (r Rules) FindRule(stream series.Stream) (found series.RetentionRule, isFound bool) {
-	if isUnnamed := stream.Name == "" || stream.Name == stream.ID.String(); isUnnamed && (len(r) != 1 || r[0].StatisticsWidth > 0) {
-		return found, false
+// FindRule returns the rule that applies to stream, or the zero rule. That is the one with the longest prefix that ends at a separator of its name.
+// A longer prefix that ends within a part of the name deletes nothing, but keeps what it kept in release 0.5.0, which compared plain text.
+// A stream without a name can be any, so it has a rule only if one without statistics covers all names.
+func (r Rules) FindRule(stream series.Stream) (found series.RetentionRule) {
+	if stream.Name == "" || stream.Name == stream.ID.String() {
+		if len(r) == 1 && r[0].Prefix == "" && r[0].StatisticsWidth == 0 {
+			return r[0]
+		}
+		return found
 	}
 	name := stream.WithCanonicalName().Name
+	var longest series.RetentionRule
 	for _, rule := range r {
 		if strings.HasPrefix(name, rule.Prefix) {
-			found, isFound = rule, true
+			if longest = rule; endsAtSeparator(name, rule.Prefix) || rule.Prefix == stream.BaseName() {
+				found = rule
+			}
 		}
 	}
-	return found, isFound
+	return combineRules(found, longest)
+}
+
+// endsAtSeparator takes a prefix of name. It also accepts the empty prefix, and the whole name.
+func endsAtSeparator(name, prefix string) bool {
+	return prefix == "" || prefix == name || slices.ContainsFunc([]string{"/", series.KeySeparator}, func(separator string) bool {
+		return strings.HasSuffix(prefix, separator) || strings.HasPrefix(name[len(prefix):], separator)
+	})
+}
+
+// combineRules returns the rule with the prefix of general that keeps whatever one of its arguments keeps.
+func combineRules(general, specific series.RetentionRule) series.RetentionRule {
+	combined := series.RetentionRule{Prefix: general.Prefix}
+	if general.RawAge == 0 || specific.RawAge == 0 {
+		return combined
+	}
+	combined.RawAge = max(general.RawAge, specific.RawAge)
+	for _, rule := range []series.RetentionRule{general, specific} {
+		if rule.StatisticsWidth == 0 || rule.StatisticsAge != 0 && rule.StatisticsAge <= combined.RawAge {
+			continue
+		}
+		if combined.StatisticsWidth == 0 || rule.StatisticsAge == 0 || combined.StatisticsAge != 0 && rule.StatisticsAge > combined.StatisticsAge {
+			combined.StatisticsAge = rule.StatisticsAge
+		}
+		combined.StatisticsWidth = rule.StatisticsWidth
+	}
+	return combined
+}
+
+// listSummarizedCutoffs returns computeSummarizedCutoff of each rule with statistics that FindRule can return.
+func (r Rules) listSummarizedCutoffs(now int64) (cutoffs []int64) {
+	for _, general := range r {
+		for _, specific := range r {
+			if rule := combineRules(general, specific); rule.StatisticsWidth > 0 && strings.HasPrefix(specific.Prefix, general.Prefix) {
+				cutoffs = append(cutoffs, computeSummarizedCutoff(rule, now))
+			}
+		}
+	}
+	return cutoffs
 }
 
 // ComputeCutoffs applies the rule of stream at now, a Unix time in nanoseconds.
 // A status stream keeps its words as long as statistics: queries need them, and they are smaller.
 func (r Rules) ComputeCutoffs(stream series.Stream, now int64) tree.Cutoffs {
-	rule, _ := r.FindRule(stream)
+	rule := r.FindRule(stream)
 	if rule.StatisticsWidth == 0 {
 		return tree.NewCutoffs(cluster.ComputeExpiryCutoff(rule.RawAge, cluster.MaxExpiryStep, now))
 	}

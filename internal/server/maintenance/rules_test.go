@@ -28,3 +28,30 @@ func TestCutoffs(t *testing.T) {
 	require.Equal(t, tree.NewCutoffs(series.MinTime), rules.ComputeCutoffs(series.Stream{ID: id, Name: id.String()}, now), "the ID substitutes for an unknown name")
 	require.Equal(t, tree.NewCutoffs(series.MinTime), rules[1:2].ComputeCutoffs(series.Named("b"), now))
 }
+
+func TestPrefixDeletesOnlyUpToASeparator(t *testing.T) {
+	const day = 24 * time.Hour
+	rules := Rules{
+		{Prefix: "a", RawAge: day},
+		{Prefix: "b/", RawAge: 30 * day},
+		{Prefix: "b/forever"},
+		{Prefix: "b/long", RawAge: 90 * day},
+		{Prefix: "b/short", RawAge: day},
+		{Prefix: "b/summarized", RawAge: day, StatisticsWidth: time.Second, StatisticsAge: 365 * day},
+		{Prefix: "c:", RawAge: day},
+	}
+	for name, expected := range map[string]series.RetentionRule{
+		"a": rules[0], "a/V": rules[0], "a::V": rules[0], "a@5f0c3a9e-71b2-4604-8000-000000000001": rules[0], "b/short/V": rules[4], "b/summarized/V": rules[5],
+		"a0/V": {}, "a.magnitude": {}, "c::V": {},
+		"b/short0/V":      rules[1],
+		"b/long0/V":       {Prefix: "b/", RawAge: 90 * day},
+		"b/forever0/V":    {Prefix: "b/"},
+		"b/summarized0/V": {Prefix: "b/", RawAge: 30 * day, StatisticsWidth: time.Second, StatisticsAge: 365 * day},
+	} {
+		require.Equal(t, expected, rules.FindRule(series.Named(name)), name)
+	}
+	id := series.StreamID{0xaa}
+	require.Zero(t, rules[:1].FindRule(series.Stream{ID: id, Name: id.String()}), "the ID of a stream without a name starts with the prefix")
+	now := int64(1000*day + time.Hour)
+	require.Contains(t, rules.listSummarizedCutoffs(now), rules.ComputeCutoffs(series.Named("b/summarized0/V"), now).PointsBefore)
+}

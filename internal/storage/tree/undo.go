@@ -35,6 +35,9 @@ func (s *Store) ListDeletions(ctx context.Context, state treeread.RangeState) (d
 		return nil, err
 	}
 	unflushed, err := draftUndoRecords(s.NewLoader(ctx), &root, state.Deltas)
+	if err == nil {
+		err = s.addStoredExpiries(ctx, &root, unflushed)
+	}
 	isListed, names := DeletionSet{}, map[series.StreamID]string{}
 	for _, record := range slices.Concat(records, unflushed) {
 		id := record.Stream.ID
@@ -44,11 +47,30 @@ func (s *Store) ListDeletions(ctx context.Context, state treeread.RangeState) (d
 			if !isListed[key] && !deletion.IsUndone {
 				isListed[key] = true
 				deletions = append(deletions, series.Deletion{ID: deletion.ID, Time: deletion.Time,
-					Stream: series.Stream{ID: id, Name: names[id]}, Interval: deletion.Interval, DeletesStream: deletion.DeletesStream})
+					Stream: series.Stream{ID: id, Name: names[id]}, Interval: deletion.Interval, DeletesStream: deletion.DeletesStream,
+					ExpiredBefore: treeformat.NewExpiry(record.Expiry).PointsBefore})
 			}
 		}
 	}
 	return deletions, err
+}
+
+// addStoredExpiries sets the Expiry of each result of draftUndoRecords that deletes its stream. A damaged catalog can hide any.
+func (s *Store) addStoredExpiries(ctx context.Context, root *treeformat.RangeRoot, records []treeformat.UndoRecord) error {
+	for index := range records {
+		if !records[index].DeletesStream() {
+			continue
+		}
+		streams, err := s.NewLoader(ctx).LoadCatalog(root)
+		if series.HasCode(err, series.CodeDataLoss) {
+			records[index].Expiry = &treeformat.Expiry{PointsBefore: series.EndOfTime}
+		} else if err != nil {
+			return err
+		} else if stored := streams.FindStream(records[index].Stream.ID); stored != nil {
+			records[index].Expiry = stored.Expiry
+		}
+	}
+	return nil
 }
 
 // NameDeletions completes the result of ListDeletions for state. A record has no name if its stream had none

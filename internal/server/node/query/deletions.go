@@ -76,7 +76,7 @@ func newDeletionFilter(request *pb.ListDeletionsRequest, prefixes security.Prefi
 	}
 	return func(deletion series.Deletion) bool {
 		return deletion.Time < request.Since || !strings.HasPrefix(deletion.Stream.Name, request.Prefix) || !prefixes.Contains(deletion.Stream.Name) ||
-			(len(isListedID) > 0 && !isListedID[uint64(deletion.ID)]) ||
+			(request.DeletesStream && !deletion.DeletesStream) || (len(isListedID) > 0 && !isListedID[uint64(deletion.ID)]) ||
 			(len(isListedStream) > 0 && !isListedStream[string(deletion.Stream.ID[:])])
 	}
 }

@@ -1,0 +1,259 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/selection"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A derived point whose input has expired cannot be computed again. An input stops reporting its expiry when it is deleted or leaves
+// the expression, so the output has these tags. Unlike the state directory, they last as long as its points.
+const (
+	// inputsTag has the result of formatInputIDs.
+	inputsTag = "rule_inputs"
+	// keptBeforeTag has the latest expiry of a former input, in RFC 3339. The rule deletes no earlier point.
+	keptBeforeTag = "rule_kept_before"
+)
+
+// formatInputIDs returns a hash of ids if their list exceeds the size of a tag.
+func formatInputIDs(ids []series.StreamID) string {
+	var texts []string
+	for _, id := range ids {
+		texts = append(texts, id.String())
+	}
+	slices.Sort(texts)
+	text := strings.Join(texts, ",")
+	if len(text) > series.MaxTagValueBytes {
+		return fmt.Sprintf("%016x", xxhash.Sum64String(text))
+	}
+	return text
+}
+
+// findFormerInputs returns the inputs from which the points of output were computed. record can be zero.
+func findFormerInputs(output *series.Stream, record derivedRecord) (ids []series.StreamID, isKnown bool) {
+	tag := output.Tags[inputsTag]
+	if len(record.InputIDs) > 0 && (tag == "" || tag == formatInputIDs(record.InputIDs)) {
+		return record.InputIDs, true
+	}
+	for text := range strings.SplitSeq(tag, ",") {
+		var id series.StreamID
+		if id.UnmarshalText([]byte(text)) != nil {
+			return nil, false
+		}
+		ids = append(ids, id)
+	}
+	return ids, true
+}
+
+// parseKeptBefore accepts nil. A malformed tag keeps all points.
+func parseKeptBefore(output *series.Stream) int64 {
+	if output == nil || output.Tags[keptBeforeTag] == "" {
+		return series.MinTime
+	}
+	parsed, err := time.Parse(time.RFC3339Nano, output.Tags[keptBeforeTag])
+	if err != nil {
+		return series.EndOfTime
+	}
+	return parsed.UnixNano()
+}
+
+// streamHistory is what the cluster has recorded about the removal of the points of a stream.
+type streamHistory struct {
+	// stream is nil if it does not exist, or if the token hides it.
+	stream *series.Stream
+	// hasDeletion reports a deletion of the whole stream that can be undone.
+	hasDeletion bool
+	// expiredBefore covers the stream before that deletion too. It is series.EndOfTime if it is unknown.
+	expiredBefore int64
+}
+
+type streamHistories map[series.StreamID]streamHistory
+
+// readHistories lists the deletions last, so that it finds one that has made an earlier read miss an expiry.
+func readHistories(ctx context.Context, connection *client.Client, ids []series.StreamID) (streamHistories, error) {
+	histories := streamHistories{}
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool {
+		_, isRepeated := histories[id]
+		histories[id] = streamHistory{}
+		return isRepeated
+	})
+	if len(ids) == 0 {
+		return histories, nil
+	}
+	observed, expiredBefore := observeExpiry(connection)
+	if err := observed.NewExecutor().Reader.ProbeExpiry(ctx, ids, series.MinTime); err != nil {
+		return nil, err
+	}
+	streams, err := connection.Describe(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	deletions, err := connection.ListDeletions(ctx, series.DeletionFilter{Streams: ids, DeletesStream: true})
+	for index, id := range ids {
+		history := streamHistory{stream: streams[index], expiredBefore: series.MinTime}
+		if end, hasExpired := expiredBefore[id]; hasExpired {
+			history.expiredBefore = end
+		}
+		histories[id] = history
+	}
+	for _, deletion := range deletions {
+		history := histories[deletion.Stream.ID]
+		history.hasDeletion, history.expiredBefore = true, max(history.expiredBefore, deletion.ExpiredBefore)
+		histories[deletion.Stream.ID] = history
+	}
+	for id, history := range histories {
+		if history.stream == nil && !history.hasDeletion {
+			histories[id] = streamHistory{expiredBefore: series.EndOfTime}
+		}
+	}
+	return histories, err
+}
+
+// findExpiredEnd returns the time before which a point that was computed from ids can lack one of them.
+func (h streamHistories) findExpiredEnd(ids []series.StreamID, tolerance time.Duration) int64 {
+	end := series.MinTime
+	for _, id := range ids {
+		if h[id].expiredBefore > series.MinTime {
+			end = max(end, widenInterval(series.Interval{End: h[id].expiredBefore}, tolerance).End)
+		}
+	}
+	return end
+}
+
+// raiseKeptBefore makes keptBeforeTag of output at least end, and returns its value. series.EndOfTime stands for the end of the present points.
+func (r *derivedRunner) raiseKeptBefore(ctx context.Context, output *series.Stream, end int64) (int64, error) {
+	if output == nil {
+		return series.MinTime, nil
+	}
+	isUnknown := end == series.EndOfTime
+	if isUnknown {
+		ends, err := r.connection.NewExecutor().Reader.Ends(ctx, []series.StreamID{output.ID})
+		if err != nil {
+			return end, err
+		}
+		end = min(ends[0], time.Now().UnixNano())
+	}
+	if stored := parseKeptBefore(output); stored >= end {
+		return stored, nil
+	}
+	text := time.Unix(0, end).UTC().Format(time.RFC3339Nano)
+	r.logger.Warn("a derived stream keeps its old points, because a former input may have expired; delete them if they no longer apply",
+		"stream", output.Name, "before", text, "is_expiry_known", !isUnknown)
+	return end, r.connection.UpdateTags(ctx, []series.StreamID{output.ID}, map[string]string{keptBeforeTag: text})
+}
+
+// recordInputs updates both tags of each stored output whose inputs have changed. It must precede the jobs.
+func (r *derivedRunner) recordInputs(ctx context.Context, saved derivedCheckpoint) error {
+	var ids, formerIDs []series.StreamID
+	for _, planned := range r.instances {
+		ids = append(ids, planned.output.ID)
+	}
+	outputs, err := r.connection.Describe(ctx, ids)
+	if err != nil {
+		return err
+	}
+	var updates []series.Stream
+	removedIDs := map[int][]series.StreamID{}
+	for index, planned := range r.instances {
+		output, tag := outputs[index], planned.output.Tags[inputsTag]
+		if output == nil || output.Tags[inputsTag] == tag {
+			continue
+		}
+		updates = append(updates, series.Stream{ID: output.ID, Tags: map[string]string{inputsTag: tag}})
+		if inputIDs, isKnown := findFormerInputs(output, saved.Streams[output.ID]); isKnown {
+			removedIDs[index] = slices.DeleteFunc(slices.Clone(inputIDs), func(id series.StreamID) bool { return slices.Contains(planned.inputIDs, id) })
+			formerIDs = append(formerIDs, removedIDs[index]...)
+		} else if _, err := r.raiseKeptBefore(ctx, output, series.EndOfTime); err != nil {
+			return err
+		}
+	}
+	histories, err := readHistories(ctx, r.connection, formerIDs)
+	if err != nil || len(updates) == 0 {
+		return err
+	}
+	for index, removed := range removedIDs {
+		if _, err := r.raiseKeptBefore(ctx, outputs[index], histories.findExpiredEnd(removed, maxTolerance)); err != nil {
+			return err
+		}
+	}
+	outcomes, err := r.connection.ApplyTagUpdates(ctx, updates)
+	return cmp.Or(err, series.SummarizeTagOutcomes(outcomes))
+}
+
+// findDeletableStart returns the time from which a job that has read its points may delete those of the output of the instance with an index.
+// histories must be newer than those points, and deletedIDs, the inputs whose deletion the subscription has reported, older than histories.
+func (r *derivedRunner) findDeletableStart(ctx context.Context, index int, histories streamHistories, deletedIDs []series.StreamID) (int64, error) {
+	planned := r.instances[index]
+	formerEnd := series.MinTime
+	for _, id := range planned.inputIDs {
+		switch history := histories[id]; {
+		case history.hasDeletion:
+			formerEnd = max(formerEnd, histories.findExpiredEnd([]series.StreamID{id}, planned.rule.tolerance))
+		case slices.Contains(deletedIDs, id):
+			formerEnd = series.EndOfTime
+		case history.stream == nil:
+			r.needsPlan.Notify()
+			return series.EndOfTime, fmt.Errorf("the input %s of stream %q is missing, and no deletion of it is recorded", id, planned.output.Name)
+		}
+	}
+	keptBefore, err := r.raiseKeptBefore(ctx, histories[planned.output.ID].stream, formerEnd)
+	presentIDs := slices.DeleteFunc(slices.Clone(planned.inputIDs), func(id series.StreamID) bool { return histories[id].stream == nil })
+	return max(keptBefore, histories.findExpiredEnd(presentIDs, planned.rule.tolerance)), err
+}
+
+// emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.
+// An input that is merely missing is no reason, because the token can hide it.
+func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoint) error {
+	orphans := maps.Clone(saved.Streams)
+	for _, planned := range r.instances {
+		delete(orphans, planned.output.ID)
+	}
+	var ids []series.StreamID
+	for id, record := range orphans {
+		ids = append(append(ids, id), record.InputIDs...)
+	}
+	histories, err := readHistories(ctx, r.connection, ids)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(orphans, func(id series.StreamID, _ derivedRecord) bool {
+		output := histories[id].stream
+		return output == nil || !slices.ContainsFunc(r.rules, func(rule Rule) bool { return rule.Name == output.Tags[selection.RuleTag] })
+	})
+	isDeleted := func(id series.StreamID) bool { return histories[id].stream == nil && histories[id].hasDeletion }
+	for previousCount := -1; len(orphans) != previousCount; {
+		previousCount = len(orphans)
+		for id, record := range orphans {
+			if !slices.ContainsFunc(record.InputIDs, isDeleted) {
+				continue
+			}
+			output := histories[id].stream
+			start, err := r.raiseKeptBefore(ctx, output, histories.findExpiredEnd(record.InputIDs, maxTolerance))
+			if err == nil && start < series.EndOfTime {
+				_, err = r.writer.DeleteInterval(ctx, *output, series.Interval{Start: start, End: series.EndOfTime})
+			}
+			if err != nil {
+				return err
+			}
+			histories[id] = streamHistory{hasDeletion: true, expiredBefore: max(start, histories[id].expiredBefore)}
+			delete(orphans, id)
+		}
+	}
+	for id, record := range orphans {
+		if slices.ContainsFunc(record.InputIDs, func(input series.StreamID) bool { return histories[input].stream == nil }) {
+			r.logger.Error("a derived stream keeps its points, but is not computed: an input is missing or outside the prefixes of the token, and no deletion of it is recorded",
+				"stream", histories[id].stream.Name)
+		}
+	}
+	return r.writer.Flush(ctx)
+}
