@@ -79,8 +79,6 @@ and costs each session 8 bytes for each point. The session now pauses between ro
 - All versions of one time share a leaf. The server cannot refuse a version without reading, and must not drop one, so only the producers bound their number. A test stores 24,576.
   On a real node, 1 million versions took 2.8 s to flush and raised its peak memory to 0.7 GB, and 3 million took 34 s and 1.6 GB. Both read back.
 - A session forwards nothing during a round of reads, so a backlog during an outage of the object store can stop it.
-- After a repair has dropped a deferred write, an undo in a later flush treats a later run write as having replaced the lost point. It can thus restore an older value at that time, which the
-  live stream also had after the repair. Omitting those times instead would lose intact frames, which is the common case.
 
 ## Tests
 

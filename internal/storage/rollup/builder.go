@@ -55,17 +55,20 @@ type Builder struct {
 	FullTurn float64
 	// Flags is nil if the status words are unknown.
 	Flags *Flags
-	// FindStored returns the span of the first stored rollup that overlaps an interval. The points in
-	// such a span are omitted, because they can repeat those that it describes.
-	FindStored func(series.Interval) (span series.Interval, isFound bool, _ error)
+	// FindStored returns the first stored rollup that overlaps an interval, or nil.
+	FindStored func(series.Interval) (*Rollup, error)
 	Emit       func(*Rollup)
+	// Expired covers the added points that rollups describe, in time order. It omits those in the span of a stored rollup,
+	// unless they repeat all of its points: the rollup cannot tell whether they are new or replace some, so they must stay.
+	Expired []series.Interval
 
 	flags   *flagCursor
 	current Rollup
-	// The points before end belong to current, unless isOmitting.
-	end                   int64
-	isStarted, isOmitting bool
-	unflagged             series.Points
+	// The points before end belong to current. stored is nil unless they are in its span.
+	end                       int64
+	stored                    *Rollup
+	isStarted, followsExpired bool
+	unflagged                 series.Points
 }
 
 // AddPoints adds points that follow all earlier ones.
@@ -77,22 +80,19 @@ func (b *Builder) AddPoints(points series.Points) error {
 			}
 		}
 		count, _ := slices.BinarySearch(points.Times, b.end)
-		if !b.isOmitting {
-			b.extendRollup(points.Slice(0, count))
-		}
+		b.extendRollup(points.Slice(0, count))
 		points = points.Slice(count, len(points.Times))
 	}
 	return nil
 }
 
-func (b *Builder) startRollup(first int64) error {
+func (b *Builder) startRollup(first int64) (err error) {
 	b.Finish()
 	b.isStarted, b.end = true, AlignAfter(first, b.Width)
-	stored, isFound, err := b.FindStored(series.Interval{Start: first, End: b.end})
-	if b.isOmitting = isFound && stored.Start <= first; b.isOmitting {
-		b.end = stored.End
-	} else if isFound {
-		b.end = stored.Start
+	if b.stored, err = b.FindStored(series.Interval{Start: first, End: b.end}); b.stored != nil && b.stored.First <= first {
+		b.end = b.stored.Last + 1
+	} else if b.stored != nil {
+		b.end, b.stored = b.stored.First, nil
 	}
 	return err
 }
@@ -118,7 +118,16 @@ func (b *Builder) extendRollup(points series.Points) {
 
 // Finish emits the last rollup.
 func (b *Builder) Finish() {
-	if b.current.Count > 0 {
+	if b.current.Count == 0 {
+		return
+	}
+	isExpired := b.stored == nil || b.stored.isRepeatedBy(&b.current.Summary)
+	if isExpired && b.followsExpired {
+		b.Expired[len(b.Expired)-1].End = b.current.Last + 1
+	} else if isExpired {
+		b.Expired = append(b.Expired, b.current.GetSpan())
+	}
+	if b.followsExpired = isExpired; b.stored == nil {
 		b.current.FullTurn = b.FullTurn
 		b.current.HasStatus = b.Flags != nil && b.current.First < b.Flags.Span.End && b.current.Last >= b.Flags.Span.Start
 		b.current.finish()

@@ -20,7 +20,7 @@ func buildFixture(t *testing.T) (rollups []Rollup) {
 		flags.AddTime(time)
 	}
 	builder := &Builder{Width: 10, FullTurn: angle.DegreesPerTurn, Flags: flags, Emit: func(next *Rollup) { rollups = append(rollups, *next) },
-		FindStored: func(series.Interval) (_ series.Interval, isFound bool, _ error) { return }}
+		FindStored: func(series.Interval) (_ *Rollup, _ error) { return }}
 	require.NoError(t, builder.AddPoints(series.Points{Times: []int64{-10, -9, -1, 5, 21, 22}, Values: []float64{0, 0, math.NaN(), 0, math.Inf(1), 0}}))
 	builder.Finish()
 	return rollups

@@ -13,6 +13,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// repetitionTolerance is the relative difference up to which two means or deviations count as those of the same points.
+const repetitionTolerance = 1e-12
+
 // Totals describes some points.
 type Totals struct {
 	summary.Summary
@@ -43,6 +46,16 @@ type Rollup struct {
 
 // GetSpan returns the smallest interval that has the points of r.
 func (r *Rollup) GetSpan() series.Interval { return series.Interval{Start: r.First, End: r.Last + 1} }
+
+// isRepeatedBy reports whether the points of other have the times and the statistics of those of r. The order of a sum changes its rounding.
+func (r *Rollup) isRepeatedBy(other *summary.Summary) bool {
+	if r.First != other.First || r.Last != other.Last || r.Count != other.Count || r.NonFinite != other.NonFinite || r.MaxGap != other.MaxGap {
+		return false
+	}
+	tolerance := repetitionTolerance * max(math.Abs(r.Min), math.Abs(r.Max))
+	return r.FiniteCount() == 0 || r.Min == other.Min && r.Max == other.Max &&
+		math.Abs(r.Mean()-other.Mean()) <= tolerance && math.Abs(r.StandardDeviation()-other.StandardDeviation()) <= tolerance
+}
 
 // AgreesWithWords reports whether wordCount status words in the span of r, of which flaggedCount are flagged, can have given Unflagged.
 // It assumes that the words have all times of the samples, or the samples all times of the words.

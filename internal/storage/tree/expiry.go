@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/rollup"
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -18,6 +19,8 @@ import (
 type ExpiryChange struct {
 	// The times of the result are at least these.
 	pointsBefore, statisticsBefore int64
+	// expired covers the points that the change deletes.
+	expired []series.Interval
 	// leaves holds the added rollups, none of which overlaps a stored one. No multiple of width divides one.
 	leaves []treeread.Part
 	width  int64
@@ -34,7 +37,7 @@ type expiryBase struct {
 
 // NewExpiryChange returns the deletion of all points and rollups before end.
 func NewExpiryChange(end int64) *ExpiryChange {
-	return &ExpiryChange{pointsBefore: end, statisticsBefore: end}
+	return &ExpiryChange{pointsBefore: end, statisticsBefore: end, expired: intervalset.Clip([]series.Interval{series.AllTime}, series.Interval{Start: series.MinTime, End: end})}
 }
 
 // ExpiryChanges has at most one change for each stream.
@@ -114,8 +117,8 @@ func (f *flush) hasSameInput(update *RangeUpdate, stored *treeformat.CatalogBlob
 
 // makeExpiryDeltas returns the deletion of the expired points of a stream, or nil.
 func (u *RangeUpdate) makeExpiryDeltas(id series.StreamID) []memtable.Delta {
-	if change := u.expiries[id]; change != nil && change.pointsBefore > series.MinTime {
-		return appendDeletions(nil, []series.Interval{{Start: series.MinTime, End: change.pointsBefore}})
+	if change := u.expiries[id]; change != nil {
+		return appendDeletions(nil, change.expired)
 	}
 	return nil
 }

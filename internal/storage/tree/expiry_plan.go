@@ -144,21 +144,26 @@ func (p *expiryPlanner) groupByInterval(ctx context.Context, streams []*expiring
 	})
 	groups := map[series.Interval][]*expiringStream{}
 	for index, stream := range streams {
-		if p.streamError = cmp.Or(p.streamError, failures[index]); failures[index] == nil {
+		if p.streamError = cmp.Or(p.streamError, failures[index]); failures[index] == nil && stream.interval.Start < stream.interval.End {
 			groups[stream.interval] = append(groups[stream.interval], stream)
 		}
 	}
 	return groups, err
 }
 
+// chooseInterval returns an empty interval if no point of stream can expire.
 func (p *expiryPlanner) chooseInterval(ctx context.Context, stream *expiringStream) (series.Interval, error) {
+	first, err := p.findFirstExpiring(ctx, stream)
+	if err != nil || first >= stream.PointsBefore {
+		return series.Interval{}, err
+	}
 	loader, tops, leafPoints := p.store.NewLoader(ctx), stream.stored.Tops, uint64(p.store.Shape.LeafPoints)
-	first, maxRollupCount := tops[0].First, maxStepRollupLeaves*leafPoints
-	pointLimit, err := findTimeAfterPoints(loader, tops, maxStepLeaves*leafPoints)
+	maxRollupCount := maxStepRollupLeaves * leafPoints
+	pointLimit, err := findTimeAfterPoints(loader, tops, first, maxStepLeaves*leafPoints)
 	if err != nil {
 		return series.Interval{}, err
 	}
-	rollupLimit, err := findTimeAfterPoints(loader, tops, maxRollupCount)
+	rollupLimit, err := findTimeAfterPoints(loader, tops, first, maxRollupCount)
 	if uint64(rollupLimit-first)/uint64(stream.Width) < maxRollupCount {
 		rollupLimit = first + int64(min(maxRollupCount*uint64(stream.Width), uint64(series.EndOfTime-first)))
 	}
@@ -171,10 +176,11 @@ func (p *expiryPlanner) chooseInterval(ctx context.Context, stream *expiringStre
 	return series.Interval{Start: start, End: min(end, stream.PointsBefore)}, err
 }
 
-// findTimeAfterPoints returns a time before which entries have about pointCount points, or series.EndOfTime if they have fewer. It reads no bottom node.
-func findTimeAfterPoints(loader *treeload.Loader, entries []treeformat.Entry, pointCount uint64) (int64, error) {
+// findTimeAfterPoints returns a time before which entries have up to about pointCount points from start on, or series.EndOfTime if they have fewer. It reads no bottom node.
+func findTimeAfterPoints(loader *treeload.Loader, entries []treeformat.Entry, start int64, pointCount uint64) (int64, error) {
 	for index := range entries {
 		switch entry := &entries[index]; {
+		case entry.Last < start:
 		case entry.Count < pointCount:
 			pointCount -= entry.Count
 		case entry.Height <= 1:
@@ -184,7 +190,8 @@ func findTimeAfterPoints(loader *treeload.Loader, entries []treeformat.Entry, po
 			if err != nil {
 				return 0, err
 			}
-			return findTimeAfterPoints(loader, children, pointCount)
+			limit, err := findTimeAfterPoints(loader, children, start, pointCount)
+			return min(limit, entry.Last+1), err
 		}
 	}
 	return series.EndOfTime, nil
@@ -231,11 +238,23 @@ func (p *expiryPlanner) summarizeStreams(ctx context.Context, batch []*expiringS
 func (p *expiryPlanner) summarizeStream(ctx context.Context, stream *expiringStream, reader *Reader, flags *rollup.Flags) (*ExpiryChange, error) {
 	output := &rollupWriter{shape: &p.store.Shape}
 	builder := &rollup.Builder{Width: stream.Width, FullTurn: angle.InferFullTurn(stream.Stream), Flags: flags, Emit: output.addRollup,
-		FindStored: func(interval series.Interval) (series.Interval, bool, error) { return reader.FindRollup(ctx, interval) }}
+		FindStored: func(interval series.Interval) (*rollup.Rollup, error) { return reader.FindRollup(ctx, interval) }}
 	err := reader.Raw(ctx, stream.interval, builder.AddPoints)
+	if err != nil {
+		return nil, err
+	}
 	builder.Finish()
-	return &ExpiryChange{
-		pointsBefore: stream.interval.End, statisticsBefore: series.MinTime, leaves: output.takeLeaves(), width: stream.Width,
+	change := &ExpiryChange{
+		pointsBefore: stream.interval.End, statisticsBefore: series.MinTime, expired: builder.Expired, leaves: output.takeLeaves(),
 		base: &expiryBase{version: p.version, rollups: reader.Expiry.GetRollups(), isSummarized: true},
-	}, err
+	}
+	if len(change.leaves) > 0 {
+		change.width = stream.Width
+	}
+	if len(change.expired) == 0 {
+		p.recordLatePoints(stream, stream.interval.End)
+	} else {
+		p.recordLatePoints(stream, change.expired[0].Start)
+	}
+	return change, nil
 }

@@ -125,7 +125,7 @@ func (m *rollupModel) expireRandomly() {
 
 	m.removeOverlapping(series.Interval{Start: series.MinTime, End: cutoffs.StatisticsBefore},
 		series.Interval{Start: series.MinTime, End: rollup.AlignDown(cutoffs.StatisticsBefore, max(m.width, 1))})
-	stored, groups := m.rollups, map[[2]int64][]series.Point{}
+	stored, groups, late := m.rollups, map[[2]int64][]series.Point{}, map[int][]series.Point{}
 	for _, time := range slices.Sorted(maps.Keys(m.points)) {
 		if time >= cutoffs.PointsBefore {
 			break
@@ -133,9 +133,16 @@ func (m *rollupModel) expireRandomly() {
 		index, _ := slices.BinarySearchFunc(stored, time, func(points []series.Point, time int64) int { return int(points[len(points)-1].Time - time) })
 		if key := [2]int64{rollup.AlignDown(time, cutoffs.Width), int64(index)}; index == len(stored) || stored[index][0].Time > time {
 			groups[key] = append(groups[key], series.Point{Time: time, Value: m.points[time]})
+			delete(m.points, time)
+			m.width = rollup.JoinWidths(m.width, cutoffs.Width)
+		} else {
+			late[index] = append(late[index], series.Point{Time: time, Value: m.points[time]})
 		}
-		delete(m.points, time)
-		m.width = rollup.JoinWidths(m.width, cutoffs.Width)
+	}
+	for index, points := range late { // They stay, unless they repeat their rollup.
+		if fmt.Sprint(points) == fmt.Sprint(stored[index]) {
+			m.removeOverlapping(series.Interval{Start: points[0].Time, End: points[len(points)-1].Time + 1}, series.Interval{Start: series.MinTime, End: series.MinTime})
+		}
 	}
 	m.rollups = slices.AppendSeq(slices.Clone(stored), maps.Values(groups))
 	slices.SortFunc(m.rollups, func(a, b []series.Point) int { return int(a[0].Time - b[0].Time) })
@@ -278,6 +285,36 @@ func TestRollupsMatchTheModel(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLatePointsInRollupsStayUnlessTheyRepeatThem(t *testing.T) {
+	const pointCount = 20_000
+	r, id := newTestRange(t, tinyShape), testIDs[0]
+	r.writesIndex = true
+	cutoffs := Cutoffs{PointsBefore: pointCount, StatisticsBefore: series.MinTime, Width: 10}
+	writeAndExpire := func(points series.Points) {
+		r.write(id, points)
+		r.flush(Maintenance{})
+		r.expireAll(cutoffs)
+	}
+	original, corrected := makeRamp(0, pointCount), makeRamp(0, pointCount)
+	for index := 5; index < pointCount; index += 10 {
+		corrected.Values[index] += 0.001
+	}
+	writeAndExpire(original)
+	writeAndExpire(original.Slice(0, 15))
+	checkRaw(t, r.openStream(id), series.AllTime, original.Slice(10, 15))
+	writeAndExpire(original.Slice(15, pointCount))
+	checkRaw(t, r.openStream(id), series.AllTime, series.Points{})
+
+	writeAndExpire(corrected)
+	work, hasMore := r.planExpiry(cutoffs)
+	require.False(t, hasMore)
+	require.Zero(t, work.Expiry.CountRanges(), "a step reads the late points again")
+	r.restart()
+	cutoffs.PointsBefore += 100
+	writeAndExpire(makeRamp(pointCount, 100))
+	checkRaw(t, r.openStream(id), series.AllTime, corrected)
 }
 
 func TestUndoRestoresRollupsButNoExpiredLatePoint(t *testing.T) {

@@ -26,6 +26,7 @@ import (
 // concurrent use.
 type Store struct {
 	treewalk.Walker
+	latePoints *sync.Map // From series.StreamID to latePoints.
 }
 
 // NewStore returns a store that caches at most cacheBytes of parsed blobs.
@@ -36,7 +37,7 @@ func NewStore(objects objectstore.Store, cacheBytes int64) *Store {
 }
 
 func newUncachedStore(scheduler task.Scheduler, objects objectstore.Store, executor workgroup.Executor) *Store {
-	store := new(Store)
+	store := &Store{latePoints: new(sync.Map)}
 	store.Storage = treeload.Storage{
 		Blobs:     blobio.Source{Objects: objects, Executor: executor, MaxConcurrentReads: blobio.DefaultConcurrentReads},
 		Scheduler: scheduler, Executor: executor, Shape: defaultShape, MaxPassPoints: treeread.DefaultMaxPassPoints,

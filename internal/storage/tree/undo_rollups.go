@@ -58,9 +58,10 @@ func (s *streamStep) restoreRollups(ctx context.Context, task *undoTask, isFull 
 			return nil
 		}
 		if start = next.Last + 1; present.End <= next.First {
-			var isFound bool
-			if present, isFound, err = current.FindRollup(ctx, series.Interval{Start: next.First, End: series.EndOfTime}); !isFound {
-				present = series.Interval{Start: series.EndOfTime, End: series.EndOfTime}
+			var found *rollup.Rollup
+			present = series.Interval{Start: series.EndOfTime, End: series.EndOfTime}
+			if found, err = current.FindRollup(ctx, series.Interval{Start: next.First, End: series.EndOfTime}); found != nil {
+				present = found.GetSpan()
 			}
 		}
 		if err == nil && present.Start > next.Last {

@@ -60,16 +60,16 @@ func (r *Reader) VisitRollups(ctx context.Context, interval series.Interval, emi
 	return r.traverseRollups(ctx, &rollupTraversal{interval: interval, acceptsIntact: acceptNone, emit: emit})
 }
 
-// FindRollup returns the span of the first rollup of VisitRollups.
-func (r *Reader) FindRollup(ctx context.Context, interval series.Interval) (span series.Interval, isFound bool, err error) {
-	err = r.VisitRollups(ctx, interval, func(found *rollup.Rollup) error {
-		span = found.GetSpan()
+// FindRollup returns the first rollup of VisitRollups, or nil.
+func (r *Reader) FindRollup(ctx context.Context, interval series.Interval) (found *rollup.Rollup, err error) {
+	err = r.VisitRollups(ctx, interval, func(next *rollup.Rollup) error {
+		found = new(*next)
 		return ErrStopped
 	})
 	if errors.Is(err, ErrStopped) {
-		return span, true, nil
+		return found, nil
 	}
-	return span, false, err
+	return nil, err
 }
 
 // visitRollupSummaries emits summaries of the rollups in interval, each of which is within a window of grid. It fails if a rollup is not.
