@@ -176,7 +176,7 @@ func TestStoreWithoutConditionalPut(t *testing.T) {
 		})
 		t.Run(name+"/upgrade-during-an-outage", func(t *testing.T) {
 			newBinary, binaryLink := clustertest.Binary(t), filepath.Join(t.TempDir(), "phasordb")
-			u := &upgradeScenario{oldBinary: buildRelease(t, latestRelease).server, newBinary: newBinary, binaryLink: binaryLink}
+			u := &upgradeScenario{oldBinary: buildRelease(t, fourthRelease).server, newBinary: newBinary, binaryLink: binaryLink}
 			require.NoError(t, renameio.Symlink(u.oldBinary, binaryLink))
 			config := makeConfig(frequentFlushes)
 			config.Binary, config.NodeCount, config.CommandPrefix = binaryLink, 1, []string{"env", "PHASORDB_FINALIZATION_DELAY=1s"}
@@ -197,7 +197,7 @@ func TestStoreWithoutConditionalPut(t *testing.T) {
 			storeProxy.SetFault(fault)
 			u.waitUntilExited(node0)
 			require.True(t, u.hasLogged(node0, refusal))
-			u.requireFormatVersion(latestRelease.formatVersion)
+			u.requireFormatVersion(fourthRelease.formatVersion)
 			restartAll(u.oldBinary)
 			u.runWithTimeout(u.cluster.WaitUntilReady)
 		})

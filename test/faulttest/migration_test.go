@@ -87,7 +87,7 @@ func TestMigrationWaitsWhileAnOlderReleaseRuns(t *testing.T) {
 // The path without an outage leads through the latest release, which needs no finalization.
 func TestRollingUpgradeOfAClusterThatWasNeverFinalized(t *testing.T) {
 	u := startReleasedCluster(t, secondRelease, frequentFlushes)
-	latest := buildRelease(t, latestRelease)
+	latest := buildRelease(t, fourthRelease)
 	u.oldClient.finish()
 	u.kill(u.cluster.ListNames()...)
 	for _, name := range u.cluster.ListNames() {

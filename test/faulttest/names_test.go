@@ -115,7 +115,7 @@ func (u *nameUpgrade) importColumn(binary, prefix string, second int, timeout ti
 
 func startNameUpgrade(t *testing.T, formerNames ...string) *nameUpgrade {
 	t.Parallel()
-	built := buildRelease(t, latestRelease)
+	built := buildRelease(t, fourthRelease)
 	clustertest.ReserveCPUs(t, 4)
 	u := &nameUpgrade{t: t, oldBinary: built.server, binaryLink: filepath.Join(t.TempDir(), "phasordb"), formerNames: formerNames}
 	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))

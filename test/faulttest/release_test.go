@@ -32,7 +32,8 @@ var (
 	firstRelease  = release{"89c00c8", cluster.FormatVersion1}
 	secondRelease = release{"f6df7a1", cluster.FormatVersion2}
 	thirdRelease  = release{"8e01133", cluster.FormatVersion3}
-	latestRelease = release{"a3b81f07", cluster.FormatVersion4}
+	fourthRelease = release{"a3b81f07", cluster.FormatVersion4}
+	fifthRelease  = release{"add2edf3", cluster.FormatVersion5}
 )
 
 // executables has the paths of the programs of a release.
@@ -80,7 +81,7 @@ func buildRelease(t *testing.T, released release) executables {
 
 // This test is not parallel, so no cluster of this package runs beside the compiler.
 func TestReleasesBuild(t *testing.T) {
-	for _, released := range []release{firstRelease, secondRelease, thirdRelease, latestRelease} {
+	for _, released := range []release{firstRelease, secondRelease, thirdRelease, fourthRelease, fifthRelease} {
 		require.Contains(t, runTool(t, ".", buildRelease(t, released).server, "--help"), "coordinator")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func makeConfig(nodeArguments ...string) localcluster.Config {
 func startCluster(t *testing.T, config localcluster.Config) *scenario {
 	t.Helper()
 	t.Parallel()
-	if cpuCount := clustertest.ScaleCPUCount(clustertest.FullLoadCPUCount, config); slices.Contains(longTests, t.Name()) {
+	if cpuCount := clustertest.ScaleCPUCount(clustertest.FullLoadCPUCount, config); slices.Contains(longTests, strings.Split(t.Name(), "/")[0]) {
 		clustertest.ReserveCPUsEarly(t, cpuCount)
 	} else {
 		clustertest.ReserveCPUs(t, cpuCount)

@@ -137,7 +137,9 @@ func (u *upgradeScenario) waitForVersions(expected cluster.FormatVersion) {
 			return err
 		}
 		isPending := expected < cluster.NewestFormatVersion
-		isOld := func(coordinator series.CoordinatorStatus) bool { return coordinator.Version == latestRelease.commit }
+		isOld := func(coordinator series.CoordinatorStatus) bool {
+			return coordinator.Version == fourthRelease.commit || coordinator.Version == fifthRelease.commit
+		}
 		if !status.Healthy || status.FormatVersion != int(expected) || status.FinalizationPending != isPending ||
 			len(status.Coordinators) != 3 || slices.ContainsFunc(status.Coordinators, isOld) {
 			return fmt.Errorf("the status is %+v, expected upgraded, healthy servers and format version %d", status, expected)
@@ -190,9 +192,21 @@ func (u *upgradeScenario) requireFinalizeOutput(expected string, arguments ...st
 	require.Contains(u.t, output, expected)
 }
 
+// runOnServedReleases calls test for each release whose servers can run beside the current ones.
+func runOnServedReleases(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, released := range []release{fourthRelease, fifthRelease} {
+		t.Run(released.commit, func(t *testing.T) { test(t, released) })
+	}
+}
+
 func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
+	runOnServedReleases(t, upgradeRollBackAndFinalize)
+}
+
+func upgradeRollBackAndFinalize(t *testing.T, released release) {
 	const finalizationDelay = time.Second
-	u := startReleasedCluster(t, latestRelease, frequentFlushes, fmt.Sprint("PHASORDB_FINALIZATION_DELAY=", finalizationDelay))
+	u := startReleasedCluster(t, released, frequentFlushes, fmt.Sprint("PHASORDB_FINALIZATION_DELAY=", finalizationDelay))
 	u.usesHistory = true
 	u.startLoad()
 	u.requireFinalizeOutput("is on hold", "--hold")
@@ -201,9 +215,9 @@ func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
 	u.injectFaults(u.newBinary, first...)
 	u.injectFaults(u.oldBinary, second...)
 	u.restartInTurn(u.newBinary, slices.Concat(second, third)...)
-	u.waitForVersions(latestRelease.formatVersion)
+	u.waitForVersions(released.formatVersion)
 	time.Sleep(3 * finalizationDelay)
-	u.requireFormatVersion(latestRelease.formatVersion)
+	u.requireFormatVersion(released.formatVersion)
 
 	u.restartInTurn(u.oldBinary, u.cluster.ListNames()...)
 	u.waitForService()
@@ -212,11 +226,11 @@ func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
 	u.restartInTurn(u.newBinary, slices.Concat(third, second)...)
 	coordinatorAddress := u.cluster.GetProcess(first[0]).Address()
 	for _, address := range []string{coordinatorAddress, u.cluster.GetProcess(replica0).Address(), u.cluster.GetProcess(node0).Address()} {
-		u.requireRefusal(address+" runs the version "+latestRelease.commit, "--ignore-unreachable")
+		u.requireRefusal(address+" runs the version "+released.commit, "--ignore-unreachable")
 	}
 	u.restartInTurn(u.newBinary, first[:2]...)
 	time.Sleep(3 * finalizationDelay)
-	u.requireFormatVersion(latestRelease.formatVersion)
+	u.requireFormatVersion(released.formatVersion)
 
 	u.restartInTurn(u.newBinary, first[2])
 	u.waitForVersions(cluster.NewestFormatVersion)
@@ -244,7 +258,11 @@ func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
 
 // After a crash of every server, the unflushed writes and the config store exist only on disks that the other binary wrote.
 func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *testing.T) {
-	u := startReleasedCluster(t, latestRelease, noFlushes)
+	runOnServedReleases(t, recoverDisksOfOtherBinary)
+}
+
+func recoverDisksOfOtherBinary(t *testing.T, released release) {
+	u := startReleasedCluster(t, released, noFlushes)
 	u.startLoad()
 	initial := u.config.Snapshot()
 	for _, binary := range []string{u.newBinary, u.oldBinary, u.newBinary} {
@@ -268,7 +286,7 @@ func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *
 	}
 
 	u.restoreConfigStore()
-	u.waitForVersions(latestRelease.formatVersion)
+	u.waitForVersions(released.formatVersion)
 
 	// An old node that was paused during the finalization stops when it resumes. It was registered by the new binary.
 	u.killOwner(node0)
@@ -276,7 +294,7 @@ func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *
 	u.waitForServer(node0)
 	u.interruptServer(node0, u.pause)
 	u.requireRefusal("node " + node0 + " at " + u.cluster.GetProcess(node0).Address() + "\n")
-	u.requireFinalizeOutput("Raised the format version from 4", "--ignore-unreachable")
+	u.requireFinalizeOutput(fmt.Sprint("Raised the format version from ", released.formatVersion), "--ignore-unreachable")
 	u.resume(node0)
 	u.waitUntilExited(node0)
 	u.startWith(u.newBinary, node0)
