@@ -36,13 +36,18 @@ func (s *scriptedSession) receiveFirstRuns(streamCount int) map[string]series.Po
 func TestRunsOfOneStreamAreSentAsOneMutation(t *testing.T) {
 	c := startScriptedCluster(t)
 	first, second := series.Named("first"), series.Named("second")
-	alias := series.Stream{ID: first.ID, Name: "alias", Tags: map[string]string{"unit": "V"}}
+	alias := series.Stream{ID: first.ID, Name: "first", Tags: map[string]string{"unit": "V"}}
 	points := series.Points{Times: []int64{7, 8, 9, 7, 3}, Values: []float64{0, 1, 2, 3, 4}}
 	runs := []client.Run{{Stream: alias}}
 	for index, stream := range []series.Stream{first, second, first, alias, second} {
 		runs = append(runs, client.Run{Stream: stream, Points: points.Slice(index, index+1)})
 	}
-	if _, err := c.client.NewWriter(client.WriterOptions{}).Write(c.ctx, runs...); err != nil {
+	writer := c.client.NewWriter(client.WriterOptions{})
+	misnamed := client.Run{Stream: series.Stream{ID: first.ID, Name: "other"}, Points: points}
+	if _, err := writer.Write(c.ctx, runs[1], misnamed); !series.HasCode(err, series.CodeInvalid) {
+		t.Errorf("Write of two names with one ID returned %v, expected the code invalid", err)
+	}
+	if _, err := writer.Write(c.ctx, runs...); err != nil {
 		t.Fatal(err)
 	}
 	actual := c.acceptSession(0).receiveFirstRuns(2)

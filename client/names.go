@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -15,6 +16,7 @@ const (
 	listingTimeout   = 10 * time.Second
 	maxVerifiedNames = 100_000
 	creationTimeout  = 30 * time.Second
+	screeningTimeout = time.Second
 )
 
 // MayHaveInfluxOrganizations reports whether a release up to 0.4.0 may have stored a stream of an InfluxDB organization.
@@ -27,7 +29,8 @@ func (c *Client) SupportsPlacementKeys() bool {
 	return c.routes.getTable().formerNames.GetPhase() == formernames.Listed
 }
 
-// verifiedNames has the names whose streams are known to exist, with their IDs. It is safe for concurrent use.
+// verifiedNames has the names whose streams have existed, with their IDs. From format version 6, owners rely on none of that.
+// It is safe for concurrent use.
 type verifiedNames struct {
 	mutex sync.Mutex
 	ids   map[string]series.StreamID
@@ -95,7 +98,7 @@ func (w *Writer) cancelIfUnlisted(ack *Ack, runs []Run) {
 
 // needsResolution reports whether a write to stream must pass resolveWrittenStreams.
 func (c *Client) needsResolution(stream series.Stream) bool {
-	return !series.IsPlainName(stream.Name) || c.isUnannouncedStatus(stream)
+	return !series.IsPlainName(stream.Name) || !ownids.IsDerivable(stream.ID) || c.isUnannouncedStatus(stream)
 }
 
 // isUnannouncedStatus reports whether the owner of stream refuses it until the cluster has recorded its first status stream with an ID of its own.
@@ -104,21 +107,18 @@ func (c *Client) isUnannouncedStatus(stream series.Stream) bool {
 }
 
 // resolveWrittenStreams returns streams with the IDs that their names have in this cluster, and does not modify its argument.
-// It reads metadata only for a name of the form NAME@UUID, and for a placement key before format version 5.
-// Unless isDeletion is set, it creates each missing stream NAME@UUID.
+// It reads metadata only for a stream with its own ID, and for a placement key before format version 5.
 func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Stream, isDeletion bool) ([]series.Stream, error) {
 	if !slices.ContainsFunc(streams, c.needsResolution) {
 		return streams, nil
 	}
 	record := c.waitForListing(ctx)
 	streams = slices.Clone(streams)
-	var unverified, unannounced []*series.Stream
+	ownersCheckNames := record.GetPhase() == formernames.Listed && record.MayHave(formernames.CheckedNames)
+	var unverified []*series.Stream
 	for index := range streams {
 		stream := &streams[index]
 		_, suffixID, hasID := series.CutIDSuffix(stream.Name)
-		if !hasID && !isDeletion && c.isUnannouncedStatus(*stream) {
-			unannounced = append(unannounced, stream)
-		}
 		switch {
 		case series.IsPlainName(stream.Name):
 		case formernames.IsFormer(*stream):
@@ -127,6 +127,7 @@ func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Str
 			}
 		case record.ContainsName(stream.Name) && stream.ID == series.IDFromName(stream.Name):
 			stream.ID = series.LiteralID(stream.Name)
+		case ownersCheckNames:
 		case hasID && stream.ID == suffixID, record.GetPhase() != formernames.Listed && stream.ID == series.IDFromName(stream.Name):
 			if id, isVerified := c.verifiedNames.findID(stream.Name); isVerified && (id == stream.ID || record.GetPhase() != formernames.Listed) {
 				stream.ID = id
@@ -135,20 +136,20 @@ func (c *Client) resolveWrittenStreams(ctx context.Context, streams []series.Str
 			}
 		}
 	}
-	missing, err := c.verifyNames(ctx, record.GetPhase(), unverified)
-	if err == nil && !isDeletion && len(missing) > 0 {
-		err = c.createVerifiedStreams(ctx, missing)
-	}
-	if err == nil && len(unannounced) > 0 { // The other writes of the caller's Writer would wait behind the refusal.
-		err = c.createStreams(ctx, unannounced)
+	err := c.verifyNames(ctx, record.GetPhase(), unverified)
+	if err == nil && ownersCheckNames && len(streams) > 1 {
+		err = c.screenNames(ctx, streams)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for index, stream := range streams {
-		streams[index] = shortenName(stream)
+	var unannounced []series.Stream
+	for index := range streams {
+		if streams[index] = shortenName(streams[index]); !isDeletion && c.isUnannouncedStatus(streams[index]) {
+			unannounced = append(unannounced, streams[index])
+		}
 	}
-	return streams, nil
+	return streams, c.announceStatusStreams(ctx, unannounced)
 }
 
 // shortenName removes the suffix @UUID from a name that is too long for a node with it.
@@ -160,9 +161,11 @@ func shortenName(stream series.Stream) series.Stream {
 }
 
 // verifyNames gives each of streams the ID of the stream with its former name, if that exists. It refuses a name such
-// as "b@UUID" if the stream with that UUID is called "a", because the points of two signals would replace each other.
-// It returns those of the form NAME@UUID that do not exist.
-func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, streams []*series.Stream) (missing []*series.Stream, _ error) {
+// as "b@UUID" if the stream with that UUID is called "a", which an owner of release 0.5.0 would accept.
+func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, streams []*series.Stream) error {
+	if len(streams) == 0 {
+		return nil
+	}
 	var ids []series.StreamID
 	for _, stream := range streams {
 		ids = append(ids, stream.ID)
@@ -176,13 +179,12 @@ func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, strea
 	if series.HasCode(err, series.CodeForbidden) {
 		index := slices.IndexFunc(streams, func(stream *series.Stream) bool { return stream.BaseName() != stream.Name })
 		if index >= 0 && phase >= formernames.Listed {
-			return nil, series.AsError(err).WithPrefix("check that the stream %q has no other name", streams[index].Name)
+			return series.AsError(err).WithPrefix("check that the stream %q has no other name", streams[index].Name)
 		}
 		stored = make([]*series.Stream, len(ids))
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	baseNames := map[series.StreamID]string{}
 	for index, stream := range streams {
 		switch derived := stored[index]; {
 		case phase != formernames.Listed && stored[len(streams)+index] != nil, phase == formernames.TooMany && derived == nil:
@@ -191,47 +193,62 @@ func (c *Client) verifyNames(ctx context.Context, phase formernames.Phase, strea
 		case derived != nil && derived.BaseName() == stream.BaseName():
 			c.verifiedNames.addStream(*stream)
 		case derived != nil:
-			return nil, newSharedIDError(*stream, derived.BaseName())
+			return ownids.NewSharedIDError(*stream, derived.BaseName())
 		case phase != formernames.Listed:
-			return nil, formernames.NewPendingError(stream.Name)
-		default:
-			if other, exists := baseNames[stream.ID]; exists && other != stream.BaseName() {
-				return nil, newSharedIDError(*stream, other)
-			}
-			baseNames[stream.ID], missing = stream.BaseName(), append(missing, stream)
+			return formernames.NewPendingError(stream.Name)
 		}
 	}
-	return missing, nil
+	return nil
 }
 
-// createVerifiedStreams creates streams without points, and then calls verifyNames. An owner keeps
-// the first name that it receives, so only one of two concurrent calls for "a@UUID" and "b@UUID" succeeds.
-func (c *Client) createVerifiedStreams(ctx context.Context, streams []*series.Stream) error {
-	err := c.createStreams(ctx, streams)
-	if err == nil {
-		_, err = c.verifyNames(ctx, formernames.Listed, streams)
+// screenNames refuses a whole write of which the owners would refuse a part. They decide in any case, so it
+// reads the stored name of each stream with its own ID at most once, and ignores a failure to do so.
+func (c *Client) screenNames(ctx context.Context, streams []series.Stream) error {
+	var unscreened []series.Stream
+	for _, stream := range streams {
+		if stream.BaseName() == stream.Name {
+			if ownids.IsDerivable(stream.ID) {
+				continue
+			}
+			stream.Name += "@" + stream.ID.String()
+		}
+		if _, isScreened := c.verifiedNames.findID(stream.Name); !isScreened {
+			unscreened = append(unscreened, stream)
+		}
 	}
-	return err
+	if len(unscreened) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, screeningTimeout)
+	defer cancel()
+	stored, err := c.reader.WithSnapshot(series.Snapshot{}).DescribeStored(ctx, series.ListIDs(unscreened))
+	for index, stream := range unscreened {
+		if err == nil && stored[index] != nil && !ownids.IsUnnamed(series.Stream{ID: stream.ID, Name: stream.BaseName()}) {
+			if err := ownids.CheckName(stream, stored[index].BaseName()); err != nil {
+				return err
+			}
+		}
+		c.verifiedNames.addStream(stream)
+	}
+	return nil
 }
 
-// createStreams uses a Writer of its own.
-func (c *Client) createStreams(ctx context.Context, streams []*series.Stream) error {
+// announceStatusStreams creates streams in a Writer of its own, because the other writes of the caller's would wait behind their refusals.
+func (c *Client) announceStatusStreams(ctx context.Context, streams []series.Stream) error {
+	if len(streams) == 0 {
+		return nil
+	}
 	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: creationTimeout})
 	defer writer.Close()
 	ack := writer.newAck() // The number of the request belongs to the caller's write.
 	for _, stream := range streams {
-		ack.write.AddDescription(writer.layouts.getLayout(shortenName(*stream)))
+		ack.write.AddDescription(writer.layouts.getLayout(stream))
 	}
 	_, err := writer.submitWrite(ctx, ack)
 	if err == nil {
 		err = ack.Wait(ctx)
 	}
 	return err
-}
-
-func newSharedIDError(stream series.Stream, otherName string) error {
-	return series.Errorf(series.CodeInvalid, "the name %q identifies the stream with the ID %s, which is called %q; "+
-		"for another stream, use a name that does not end in @UUID", stream.Name, stream.ID, otherName)
 }
 
 // resolveRuns is resolveWrittenStreams for the streams of runs.

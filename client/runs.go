@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
@@ -25,9 +26,9 @@ func (r *Run) validate() error {
 
 // mergeRuns concatenates the runs of each stream ID in order, because only one mutation is atomic.
 // A stream has the name and tags of its first run with points. The argument is not modified.
-func mergeRuns(runs []Run) []Run {
+func mergeRuns(runs []Run) ([]Run, error) {
 	if len(runs) < 2 {
-		return runs
+		return runs, nil
 	}
 	merged := make([]Run, 0, len(runs))
 	indexes := make(map[series.StreamID]int, len(runs))
@@ -36,6 +37,9 @@ func mergeRuns(runs []Run) []Run {
 			continue
 		}
 		if index, isRepeated := indexes[run.Stream.ID]; isRepeated {
+			if other := merged[index].Stream; other.Name != run.Stream.Name && other.BaseName() != run.Stream.BaseName() {
+				return nil, ownids.NewSharedIDError(run.Stream, other.BaseName())
+			}
 			points := &merged[index].Points
 			points.Times = append(points.Times, run.Points.Times...)
 			points.Values = append(points.Values, run.Points.Values...)
@@ -46,5 +50,5 @@ func mergeRuns(runs []Run) []Run {
 		indexes[run.Stream.ID] = len(merged)
 		merged = append(merged, run)
 	}
-	return merged
+	return merged, nil
 }

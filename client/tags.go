@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -47,6 +48,7 @@ type tagUpdate struct {
 }
 
 // ApplyTagUpdates is UpdateEachStreamTags with other changes for each stream. An element of updates has its ID, and the changes as Tags.
+// If it has a name, the stream with that ID must have it too.
 func (c *Client) ApplyTagUpdates(ctx context.Context, updates []series.Stream) ([]series.TagOutcome, error) {
 	outcomes := make([]series.TagOutcome, len(updates))
 	pending := make([]tagUpdate, len(updates))
@@ -54,7 +56,7 @@ func (c *Client) ApplyTagUpdates(ctx context.Context, updates []series.Stream) (
 		if len(update.Tags) == 0 {
 			return nil, series.Errorf(series.CodeInvalid, "no tag of stream %s is set or removed", update.ID)
 		}
-		outcomes[index].Stream.ID, pending[index] = update.ID, tagUpdate{&outcomes[index], update.Tags}
+		outcomes[index].Stream, pending[index] = series.Stream{ID: update.ID, Name: update.Name}, tagUpdate{&outcomes[index], update.Tags}
 	}
 	if err := c.checkTagUpdates(ctx, pending); err != nil {
 		return nil, err
@@ -97,6 +99,8 @@ func (c *Client) checkTagUpdates(ctx context.Context, outcomes []tagUpdate) erro
 	for index, stream := range stored {
 		if outcome := outcomes[index]; stream == nil {
 			outcome.Failure = series.Errorf(series.CodeNotFound, "stream %s does not exist", cmp.Or(outcome.Stream.Name, ids[index].String()))
+		} else if misnamed := ownids.CheckName(outcome.Stream, stream.BaseName()); misnamed != nil {
+			outcome.Failure = series.AsError(misnamed)
 		} else {
 			_, failure := planTagUpdate(*stream, outcome.changes)
 			outcome.Stream.Name, outcome.Failure = stream.Name, series.AsError(failure)

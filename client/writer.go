@@ -198,11 +198,14 @@ func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
 	}
 	precedesListing := w.client.routes.getTable().formerNames.GetPhase() < formernames.Listed
 	runs, err := w.client.resolveRuns(ctx, runs)
+	if err == nil {
+		runs, err = mergeRuns(runs)
+	}
 	if err != nil {
 		return nil, err
 	}
 	ack := w.newRequestAck(ctx)
-	for _, run := range mergeRuns(runs) {
+	for _, run := range runs {
 		frames := batch.Frames{Times: run.Points.Times, Values: run.Points.Values, ColumnCount: 1}
 		ack.write.AddFrames(w.layouts.getLayout(run.Stream), frames)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/importer/tableimport"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -59,6 +60,9 @@ func planTags(rows []tableimport.TagRow, stored []*series.Stream) (plan tagPlan,
 			return plan, fmt.Errorf("line %d: %q is the same stream as that of line %d", row.Line, row.Name, line)
 		}
 		lines[stream.ID] = row.Line
+		if err := ownids.CheckName(series.Stream{ID: stream.ID, Name: row.Name}, stream.BaseName()); err != nil {
+			return plan, fmt.Errorf("line %d: %w", row.Line, err)
+		}
 		changes := map[string]string{}
 		for column, value := range row.Tags {
 			if key := selectKey(column); stream.Tags[key] != value {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -34,6 +35,7 @@ type Settings struct {
 	StoredUndoPeriod time.Duration
 	// FormerNames is empty until the cluster has listed them. Use State.GetFormerNames.
 	FormerNames formernames.Record
+	OwnIDs      ownids.Set
 	Unknown     UnknownFields
 }
 

@@ -139,6 +139,13 @@ func (m *SettingsRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OwnIds) > 0 {
+		i -= len(m.OwnIds)
+		copy(dAtA[i:], m.OwnIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnIds)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.RetentionRules) > 0 {
 		i -= len(m.RetentionRules)
 		copy(dAtA[i:], m.RetentionRules)
@@ -879,6 +886,10 @@ func (m *SettingsRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.RetentionRules)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OwnIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}

@@ -407,6 +407,7 @@ type ListFormerNamesRequest struct {
 	Ranges []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	// If not 0, the call lists nothing, and returns once the node has seen these features of the record.
 	AwaitedFeatures uint32 `protobuf:"varint,2,opt,name=awaited_features,json=awaitedFeatures,proto3" json:"awaited_features,omitempty"`
+	ListsOwnIds     bool   `protobuf:"varint,3,opt,name=lists_own_ids,json=listsOwnIds,proto3" json:"lists_own_ids,omitempty"` // Format version 6: the response has only `own_ids`.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -455,11 +456,19 @@ func (x *ListFormerNamesRequest) GetAwaitedFeatures() uint32 {
 	return 0
 }
 
+func (x *ListFormerNamesRequest) GetListsOwnIds() bool {
+	if x != nil {
+		return x.ListsOwnIds
+	}
+	return false
+}
+
 type ListFormerNamesResponse struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprints           []uint64               `protobuf:"fixed64,1,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                                                   // At most one more than a record can have.
 	Features               uint32                 `protobuf:"varint,2,opt,name=features,proto3" json:"features,omitempty"`                                                                   // As in the record.
 	MisleadingFingerprints []uint64               `protobuf:"fixed64,3,rep,packed,name=misleading_fingerprints,json=misleadingFingerprints,proto3" json:"misleading_fingerprints,omitempty"` // At most as many as a record can have.
+	OwnIds                 []byte                 `protobuf:"bytes,4,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`                                                          // As in a SettingsRecord.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -511,6 +520,13 @@ func (x *ListFormerNamesResponse) GetFeatures() uint32 {
 func (x *ListFormerNamesResponse) GetMisleadingFingerprints() []uint64 {
 	if x != nil {
 		return x.MisleadingFingerprints
+	}
+	return nil
+}
+
+func (x *ListFormerNamesResponse) GetOwnIds() []byte {
+	if x != nil {
+		return x.OwnIds
 	}
 	return nil
 }
@@ -1360,14 +1376,16 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
-	"\blocation\x18\x05 \x01(\tR\blocation\"[\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\"\x7f\n" +
 	"\x16ListFormerNamesRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12)\n" +
-	"\x10awaited_features\x18\x02 \x01(\rR\x0fawaitedFeatures\"\x92\x01\n" +
+	"\x10awaited_features\x18\x02 \x01(\rR\x0fawaitedFeatures\x12\"\n" +
+	"\rlists_own_ids\x18\x03 \x01(\bR\vlistsOwnIds\"\xab\x01\n" +
 	"\x17ListFormerNamesResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +
-	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\"{\n" +
+	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\x12\x17\n" +
+	"\aown_ids\x18\x04 \x01(\fR\x06ownIds\"{\n" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +

@@ -931,7 +931,10 @@ type WriteResponse struct {
 	// The node has received further bytes of a request that arrives slowly.
 	IsReceiving bool `protobuf:"varint,10,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
 	// With `failed_number`: the node knows that those mutations are not stored.
-	IsUnstored    bool `protobuf:"varint,11,opt,name=is_unstored,json=isUnstored,proto3" json:"is_unstored,omitempty"`
+	IsUnstored bool `protobuf:"varint,11,opt,name=is_unstored,json=isUnstored,proto3" json:"is_unstored,omitempty"`
+	// With `failed_number`: the permanent error of those mutations, whose layout has a name that is not that of its stream.
+	// `refusal` then has the same message and a retryable code.
+	Failure       *Error `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1044,13 @@ func (x *WriteResponse) GetIsUnstored() bool {
 		return x.IsUnstored
 	}
 	return false
+}
+
+func (x *WriteResponse) GetFailure() *Error {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
 }
 
 // The fields of a ChannelBatch take effect in their order. Only the side that has
@@ -1359,7 +1369,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x0fKIND_RUN_POINTS\x10\x05\"M\n" +
 	"\x06Resend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xaa\x04\n" +
+	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xd8\x04\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
@@ -1373,7 +1383,8 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\fis_receiving\x18\n" +
 	" \x01(\bR\visReceiving\x12\x1f\n" +
 	"\vis_unstored\x18\v \x01(\bR\n" +
-	"isUnstoredB\x11\n" +
+	"isUnstored\x12,\n" +
+	"\afailure\x18\f \x01(\v2\x12.phasordb.v1.ErrorR\afailureB\x11\n" +
 	"\x0f_accepted_countB\x15\n" +
 	"\x13_committed_sequence\"\x9b\x01\n" +
 	"\fChannelBatch\x12.\n" +
@@ -1449,14 +1460,15 @@ var file_phasordb_v1_write_proto_depIdxs = []int32{
 	5,  // 13: phasordb.v1.Mutation.request:type_name -> phasordb.v1.RequestMark
 	18, // 14: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
 	7,  // 15: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
-	14, // 16: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
-	15, // 17: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
-	19, // 18: phasordb.v1.ChannelCaller.prefix_grants:type_name -> phasordb.v1.Grant
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 16: phasordb.v1.WriteResponse.failure:type_name -> phasordb.v1.Error
+	14, // 17: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
+	15, // 18: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
+	19, // 19: phasordb.v1.ChannelCaller.prefix_grants:type_name -> phasordb.v1.Grant
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_write_proto_init() }

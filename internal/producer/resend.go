@@ -56,3 +56,26 @@ func (q *Queue) failRefusedParts(l *link, response *pb.WriteResponse, failure *s
 		}
 	}
 }
+
+// failMisnamedParts fails the unsent part of l with failedNumber, whose layout the owner refuses. It also fails the other
+// new points of its shard up to the next deletion of a stream, because each would take a round trip to the same refusal.
+func (q *Queue) failMisnamedParts(l *link, failedNumber uint64, failure *series.Error) {
+	refused := l.firstUnsent
+	for refused != nil && refused.sequence != failedNumber {
+		refused = refused.next
+	}
+	if refused == nil {
+		return
+	}
+	refusedShard, followsDeletion := refused.shard, false
+	for next := l.firstUnsent; next != nil; {
+		p := next
+		next = p.next
+		followsDeletion = followsDeletion || p.payload.kind == pb.Mutation_KIND_DELETE_STREAM
+		isNew := p.firstShard == nil && p.write.attempt == nil && p.payload.kind.HasPoints()
+		if p == refused || p.shard == refusedShard && isNew && !followsDeletion {
+			p.write.failure = failure
+			q.discardPart(l, p)
+		}
+	}
+}

@@ -53,3 +53,19 @@ func TestAuditRefusalFailsOnlyTheDeletions(t *testing.T) {
 	require.Equal(t, refusal.ToSeries(), deletion.Err())
 	f.requirePoints(c, point{0, 1, 10})
 }
+
+func TestRefusedNameFailsOnlyTheWritesOfItsLayout(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	misnamed := f.newLayout(0)
+	first, _, second := f.submitFrame(misnamed, 10), f.submitFrame(f.newLayout(1), 20), f.submitFrame(misnamed, 30)
+	c := f.getConnection("a")
+	f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
+	refusal, failure := series.Errorf(series.CodeUnavailable, "another name"), series.Errorf(series.CodeInvalid, "another name")
+	f.deliverResponse(c, &pb.WriteResponse{Refusal: pb.NewError(refusal), Failure: pb.NewError(failure), IsUnstored: true,
+		AcceptedCount: new(uint64(0)), FailedNumber: f.takeMessage(c).Mutations[0].Number})
+	for _, write := range []*Write{first, second} {
+		require.True(t, f.isComplete[write])
+		require.Equal(t, failure, write.Err())
+	}
+	f.requirePoints(c, point{1, 1, 21})
+}

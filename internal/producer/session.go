@@ -243,7 +243,9 @@ func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse
 		s.followsRefusal, s.dictionary = true, dictionary{} // The node discards definitions too.
 		clear(s.requestEnds[:])
 		s.windowBytes = max(s.windowBytes, initialWindowBytes)
-		if response.FailedNumber != 0 || response.FailsAuditedMutations {
+		if response.Failure != nil {
+			q.failMisnamedParts(l, response.FailedNumber, response.Failure.ToSeries())
+		} else if response.FailedNumber != 0 || response.FailsAuditedMutations {
 			q.failRefusedParts(l, response, refusal)
 		} else if refusal.Code != series.CodeNotOwner {
 			s.windowBytes, s.fullAt, l.lastFailure = initialWindowBytes, now, refusal

@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 )
 
 const (
@@ -88,7 +89,7 @@ func encodeReplica(r *cluster.Replica) string {
 
 func encodeSettings(s *cluster.Settings) string {
 	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod), FormerNames: []byte(s.FormerNames),
-		RetentionRules: []byte(s.RetentionRules)}) + s.Unknown
+		RetentionRules: []byte(s.RetentionRules), OwnIds: []byte(s.OwnIDs)}) + s.Unknown
 }
 
 // decodeState decodes a listing of statePrefix.
@@ -226,7 +227,8 @@ func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
 		return err
 	}
 	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention), RetentionRules: string(record.RetentionRules),
-		StoredUndoPeriod: time.Duration(record.UndoPeriod), FormerNames: formernames.Record(record.FormerNames), Unknown: record.GetUnknownFields()}
+		StoredUndoPeriod: time.Duration(record.UndoPeriod), FormerNames: formernames.Record(record.FormerNames), OwnIDs: ownids.Set(record.OwnIds),
+		Unknown: record.GetUnknownFields()}
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -76,7 +77,7 @@ func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
 	creation := etcd.Transaction{
 		If: []etcd.Comparison{{Kind: etcd.ModRevisionEquals, Key: clusterKey, Revision: 0}},
 		Then: []etcd.Operation{
-			makePut(clusterKey, encodeClusterConfig(state)), makePut(settingsKey, encodeSettings(&cluster.Settings{FormerNames: formernames.None})),
+			makePut(clusterKey, encodeClusterConfig(state)), makePut(settingsKey, encodeSettings(&cluster.Settings{FormerNames: formernames.None, OwnIDs: ownids.Empty})),
 		},
 	}
 	return s.pool.retry(ctx, "create the cluster", requestHedgeDelay, func(ctx context.Context, member etcd.Member) error {

@@ -58,6 +58,9 @@ func (r *Request) PreferRun(ctx context.Context) (pointCount uint64, _ error) {
 	}
 	streams, interval, err := r.selectExistingStreams(ctx)
 	if err == nil {
+		err = r.checkListedNames(ctx, streams)
+	}
+	if err == nil {
 		err = r.getExecutor().ReserveMemory(ctx, query.FullScanBytes)
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/series"
 )
@@ -27,6 +28,9 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 	if err != nil {
 		return nil, err
 	}
+	if err := r.checkListedNames(ctx, streams); err != nil {
+		return nil, err
+	}
 	if err := r.checkTagUpdate(streams, changes); err != nil {
 		return nil, err
 	}
@@ -36,7 +40,11 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 		return nil, err
 	}
 	for batch := range slices.Chunk(streams, callStreamCount) {
-		batchOutcomes, err := r.Client.UpdateEachStreamTags(ctx, series.ListIDs(batch), changes)
+		updates := make([]series.Stream, len(batch))
+		for index, stream := range batch {
+			updates[index] = series.Stream{ID: stream.ID, Name: stream.Name, Tags: changes}
+		}
+		batchOutcomes, err := r.Client.ApplyTagUpdates(ctx, updates)
 		if err != nil && len(outcomes) == 0 {
 			return nil, err
 		}
@@ -51,6 +59,19 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 		}
 	}
 	return outcomes, nil
+}
+
+// checkListedNames refuses a parameter stream that has selected one of stored only by its ID.
+func (r *Request) checkListedNames(ctx context.Context, stored []series.Stream) error {
+	listed, err := r.Client.ResolveNames(ctx, r.Parameters["stream"])
+	baseNames := make(map[series.StreamID]string, len(listed))
+	for index := 0; index < len(stored) && len(listed) > 0; index++ {
+		baseNames[stored[index].ID] = stored[index].BaseName()
+	}
+	for index := 0; index < len(listed) && err == nil; index++ {
+		err = ownids.CheckName(listed[index], baseNames[listed[index].ID])
+	}
+	return err
 }
 
 // checkTagUpdate fails before any of streams has changed.

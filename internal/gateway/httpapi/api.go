@@ -53,9 +53,11 @@ type api struct {
 	client *client.Client
 	// Nodes share their capacity among producers, so large requests have their own.
 	writer, bulkWriter *client.Writer
-	organizations      InfluxOrganizations
-	getClusterTime     func() time.Time
-	requestWriters     *semaphore.Weighted
+	// ownIDWriter has the requests whose owners may have to read stored names, so that no other waits behind those.
+	ownIDWriter    *client.Writer
+	organizations  InfluxOrganizations
+	getClusterTime func() time.Time
+	requestWriters *semaphore.Weighted
 
 	writePool, queryPool, readAheadPool *budget.Pool
 	subscriptionPool, documentPool      *budget.Pool
@@ -67,7 +69,7 @@ type api struct {
 func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganizations, getClusterTime func() time.Time) {
 	a := &api{
 		client: c, organizations: organizations, getClusterTime: getClusterTime,
-		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions),
+		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions), ownIDWriter: c.NewWriter(writerOptions),
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory), subscriptionPool: budget.NewPool(task.System, subscriptionMemory),

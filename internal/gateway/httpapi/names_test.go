@@ -32,7 +32,7 @@ func TestNames(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"OwnID": testCanonicalNames, "SharedSuffix": testSharedSuffix, "Paging": testPagingOfOwnIDs, "PlacementKey": testPlacementKeys,
 		"TagComparisons": testTagComparisons, "ConcurrentSharedSuffix": testConcurrentSharedSuffix, "PipelinedSharedSuffix": testPipelinedSharedSuffix,
-		"LiteralIDs": testLiteralIDs,
+		"LiteralIDs": testLiteralIDs, "ReusedID": testReusedID, "LateAttempt": testLateAttemptCreatesNoStream,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -97,6 +97,8 @@ func testSharedSuffix(t *testing.T, s *testServer) {
 	require.Contains(t, reply, "does not end in @UUID")
 	s.writeStream(t, "temperature"+suffix, "", "1", "20")
 	s.requireStatus(t, "POST /v1/write", `{"streams":[`+formatRun("humidity")+`]}`, http.StatusBadRequest)
+	s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"unshared","times":[1],"values":[1]},`+formatRun("pressure")+`]}`, http.StatusBadRequest)
+	require.Empty(t, s.listNames(t, "prefix=unshared"))
 	s.requireStatus(t, "DELETE /v1/streams?stream=humidity"+suffix, "", http.StatusBadRequest)
 	s.expectRows(t, map[string]string{"raw?stream=temperature" + suffix: "1,20"})
 }
@@ -205,20 +207,70 @@ func testConcurrentSharedSuffix(t *testing.T, s *testServer) {
 	}
 }
 
-// testPipelinedSharedSuffix has a StreamSet, which checks its names only at its first write.
+// testPipelinedSharedSuffix has StreamSets, and requires that the refusal of one fails no write of the other.
 func testPipelinedSharedSuffix(t *testing.T, s *testServer) {
 	writer := s.client.NewWriter(client.WriterOptions{})
 	defer writer.Close()
 	for range 20 {
 		suffix := "@" + uuid.NewString()
-		write := func(name string) error {
+		var sets []*client.StreamSet
+		for _, name := range []string{"temperature", "humidity"} {
 			set, err := writer.NewStreamSet([]series.Stream{series.Named(name + suffix)})
 			require.NoError(t, err)
-			_, err = set.Write(t.Context(), []int64{1}, []float64{1})
-			return err
+			sets = append(sets, set)
 		}
-		require.NoError(t, write("temperature"))
-		require.ErrorContains(t, write("humidity"), "does not end in @UUID")
+		acks := make([]*client.Ack, 20)
+		for index := range acks {
+			var err error
+			acks[index], err = sets[index%2].Write(t.Context(), []int64{1}, []float64{float64(index)})
+			require.NoError(t, err)
+		}
+		for index := 0; index < len(acks); index += 2 {
+			require.NoError(t, acks[index].Wait(t.Context()))
+			failure := series.AsError(acks[index+1].Wait(t.Context()))
+			require.ErrorContains(t, failure, "does not end in @UUID")
+			require.True(t, failure.Code == series.CodeInvalid && !failure.MayBeStored, "%#v", failure)
+		}
+		s.expectRows(t, map[string]string{"raw?stream=temperature" + suffix: "1,18"})
+	}
+}
+
+func testLateAttemptCreatesNoStream(t *testing.T, s *testServer) {
+	name := "late/V@" + uuid.NewString()
+	request := s.newNumberedRequest(41, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":%q,"times":[1],"values":[1]}]}`, name))
+	for _, process := range s.cluster.Processes(localcluster.RoleNode) {
+		request.server = &testServer{url: process.HTTPURL}
+		status, _ := request.sendAttempt(t, request.parameters.Encode())
+		require.Equal(t, http.StatusOK, status)
+		if process.Name == localcluster.NodeName(0) {
+			s.requireStatus(t, "DELETE /v1/streams?stream="+name, "", http.StatusOK)
+		}
+	}
+	require.Empty(t, s.listNames(t, "prefix=late/"))
+}
+
+// testReusedID sends each former name on each route that changes a stream, through the node that has accepted it.
+func testReusedID(t *testing.T, s *testServer) {
+	for _, former := range []string{"reused/m/f", "reused::/m/f", "reused/own@" + uuid.NewString()} {
+		id := series.IDFromName(former)
+		successor := "reused/successor@" + id.String()
+		s.writeStream(t, former, "", "1", "1")
+		s.requireStatus(t, "DELETE /v1/streams?stream="+former, "", http.StatusOK)
+		s.writeStream(t, successor, "", "1", "2")
+		requests := map[string]string{
+			"POST /v1/write":                                   fmt.Sprintf(`{"streams":[{"name":%q,"times":[1],"values":[3]}]}`, former),
+			"POST /v1/write?":                                  fmt.Sprintf(`{"streams":[{"name":"reused/third","id":%q,"times":[1],"values":[3]}]}`, id),
+			"PATCH /v1/streams?stream=" + former:               `{"tags":{"k":"v"}}`,
+			"DELETE /v1/points?start=0&end=9&stream=" + former: "", "DELETE /v1/streams?stream=" + former: "", "POST /v1/deletions/undo?id=" + id.String(): "",
+		}
+		if database, isInflux := strings.CutSuffix(former, "/m/f"); isInflux {
+			requests["POST /write?db="+database] = "m f=3 1"
+		}
+		for line, body := range requests {
+			s.requireStatus(t, line, body, http.StatusBadRequest)
+		}
+		s.expectRows(t, map[string]string{"raw?stream=" + successor: "1,2"})
+		require.NotContains(t, s.requireStatus(t, "GET /v1/streams?stream="+successor, "", http.StatusOK), `"k"`)
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"mime"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/security"
 )
 
@@ -62,7 +64,7 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 			}
 			pointCount += len(run.Points.Times)
 		}
-		writer = a.selectWriter(lease.SizeBytes())
+		writer = a.selectWriter(lease.SizeBytes(), runs)
 		ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 		defer cancel()
 		ack, err = writer.Write(ctx, runs...)
@@ -79,11 +81,15 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 }
 
 // selectWriter keeps a request of few memoryBytes from queueing behind large ones.
-func (a *api) selectWriter(memoryBytes int64) *client.Writer {
-	if memoryBytes > writeMemory.SmallBytes {
+func (a *api) selectWriter(memoryBytes int64, runs []client.Run) *client.Writer {
+	switch {
+	case slices.ContainsFunc(runs, func(run client.Run) bool { return !ownids.IsDerived(run.Stream) }):
+		return a.ownIDWriter
+	case memoryBytes > writeMemory.SmallBytes:
 		return a.bulkWriter
+	default:
+		return a.writer
 	}
-	return a.writer
 }
 
 // confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it

@@ -69,6 +69,8 @@ const (
 	OwnIDs
 	// OwnStatusConfirmed says that no reader can miss OwnStatusStreams: the owner of each range reports it in its replies, or it was part of the listing.
 	OwnStatusConfirmed
+	// CheckedNames says that every owner compares the name of a mutation with the stored one. Only the routes of format version 6 have it.
+	CheckedNames
 )
 
 // OrganizationTag records the InfluxDB organization that has created a stream.

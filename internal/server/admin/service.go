@@ -27,6 +27,8 @@ type Owner interface {
 	// Like FlushRanges, the next two methods fail instead of waiting for the end of an outage of the object store.
 	// ReadFlushedRanges returns, for each of indexes, a record whose root holds every write acknowledged before the call.
 	ReadFlushedRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State) ([]*cluster.Range, error)
+	// HoldRestoredNames is that of ingest.Sequencer.
+	HoldRestoredNames(ctx context.Context, streams []series.Stream) (release func(), _ error)
 	// CommitUndoStep is that of flush.Flusher.
 	CommitUndoStep([]flush.RangeUndo) ([]flush.RangeUndo, error)
 	// CommitRepair commits a root of the range index without the damage of step.
@@ -43,6 +45,7 @@ type TreeStore interface {
 	CountContent(ctx context.Context, roots [][]byte) (series.SnapshotCost, error)
 	RequireAppliedDeletions(ctx context.Context, root []byte) error
 	EstimateExpiry(ctx context.Context, root []byte, getCutoffs func(series.Stream) tree.Cutoffs) ([]series.ExpiringStream, error)
+	ListRestoredStreams(ctx context.Context, root []byte, requested tree.DeletionSet) ([]series.Stream, error)
 	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
 	PlanPreference(ids []series.StreamID, intervals []series.Interval, run, copyID series.RunID) *tree.Preference
 }

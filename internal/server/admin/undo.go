@@ -69,7 +69,12 @@ func (s *Service) UndoOwnDeletions(ctx context.Context, request *pb.UndoDeletion
 	if len(request.ExpiredRanges) > 0 {
 		return &pb.UndoDeletionsResponse{}, s.expireAllDeletions(ctx, owner, request, hold.PinRange)
 	}
-	undos, err := s.planUndos(ctx, owner, request.Deletions, hold.PinRange)
+	undos, restored, err := s.planUndos(ctx, owner, request.Deletions, hold.PinRange)
+	if err != nil {
+		return nil, err
+	}
+	releaseNames, err := owner.HoldRestoredNames(ctx, restored)
+	defer releaseNames()
 	if err != nil {
 		return nil, err
 	}
@@ -87,13 +92,13 @@ func (s *Service) commitAllSteps(ctx context.Context, owner Owner, undos []flush
 
 // planUndos first flushes the deletions, which gives each of them a record in the undo log of its range.
 func (s *Service) planUndos(ctx context.Context, owner Owner, deletions []*pb.Deletion, pinRange func(uint32) *cluster.State,
-) ([]flush.RangeUndo, error) {
+) (_ []flush.RangeUndo, restored []series.Stream, _ error) {
 	byRange := s.groupDeletions(deletions)
 	records, err := s.flushRanges(ctx, owner, slices.Sorted(maps.Keys(byRange)), pinRange)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	undos := make([]flush.RangeUndo, len(records))
+	undos, restoredByRange := make([]flush.RangeUndo, len(records)), make([][]series.Stream, len(records))
 	err = s.scheduler.ForEach(ctx, len(records), maxPlannedUndos, func(ctx context.Context, position int) (err error) {
 		record, requested := records[position], tree.DeletionSet{}
 		for _, message := range byRange[record.Index] {
@@ -101,13 +106,15 @@ func (s *Service) planUndos(ctx context.Context, owner Owner, deletions []*pb.De
 			requested[tree.DeletionKey{Stream: deletion.Stream.ID, ID: deletion.ID}] = true
 		}
 		undos[position].RangeEpoch = cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
-		undos[position].Steps, err = s.trees.PlanUndo(ctx, record.Root, requested)
+		if undos[position].Steps, err = s.trees.PlanUndo(ctx, record.Root, requested); err == nil {
+			restoredByRange[position], err = s.trees.ListRestoredStreams(ctx, record.Root, requested)
+		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return slices.DeleteFunc(undos, flush.RangeUndo.IsFinished), nil
+	return slices.DeleteFunc(undos, flush.RangeUndo.IsFinished), slices.Concat(restoredByRange...), nil
 }
 
 // SetUndoPeriod implements peer.Node.

@@ -107,6 +107,8 @@ func (c *fakeConfigStore) Update(_ context.Context, decide cluster.Decision) (*c
 		case step.Replica != nil:
 			step.Replica.Revision = next.Revision
 			next.Replicas[step.Replica.ID] = step.Replica
+		case step.Settings != nil:
+			next.Settings = *step.Settings
 		case step.DeleteJournal != nil:
 			delete(next.Journals, step.DeleteJournal.ID)
 		default:
@@ -173,6 +175,8 @@ func decodeMessage[Message pb.Message](encoded []byte, message Message) Message 
 
 // fakeJournal is a journal group of one replica.
 type fakeJournal struct {
+	// namesNode answers the calls of ListFormerNames.
+	namesNode atomic.Pointer[Node]
 	peer.Network
 	// readClock, unless nil, replaces time.Now on the replica.
 	readClock func() time.Time
@@ -241,10 +245,20 @@ func (j *fakeJournal) getLastSequence() uint64 {
 	return j.lastSequence
 }
 
-func (j *fakeJournal) Node(string) peer.Node { return unconfirmedNode{} }
+func (j *fakeJournal) Node(string) peer.Node { return unconfirmedNode{namesNode: j.namesNode.Load()} }
 
 // unconfirmedNode is the writer of any other journal.
-type unconfirmedNode struct{ peer.Node }
+type unconfirmedNode struct {
+	peer.Node
+	namesNode *Node
+}
+
+func (n unconfirmedNode) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesRequest) (*pb.ListFormerNamesResponse, error) {
+	if n.namesNode == nil {
+		return nil, io.ErrClosedPipe
+	}
+	return n.namesNode.ListFormerNames(ctx, request)
+}
 
 func (unconfirmedNode) FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
 	return &pb.FindProbeResponse{}, nil

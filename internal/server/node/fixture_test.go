@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -71,6 +72,9 @@ func runWithJournal(t *testing.T, version cluster.FormatVersion, journal *fakeJo
 		state := cluster.NewState(1, 1)
 		state.Settings.FormerNames = formernames.None
 		state.FormatVersion = version
+		if state.Permits(cluster.FormatVersion6) {
+			state.Settings.OwnIDs = ownids.Empty
+		}
 		replicaID := cluster.ReplicaID{Group: "a"}
 		state.Replicas[replicaID] = &cluster.Replica{ID: replicaID, GroupSize: 1}
 		f := &fixture{t: t, journal: journal, configStore: &fakeConfigStore{state: state}, authorizer: ingest.Unrestricted}

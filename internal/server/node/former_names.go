@@ -34,7 +34,7 @@ func (n *Node) recordFormerNames(inc *incarnation) {
 		if err != nil || state.GetFormerNames() != formernames.InProgress {
 			return
 		}
-		record, err := n.collectFormerNames(inc.ctx, state, 0)
+		record, err := n.collectFormerNames(inc.ctx, state)
 		if err == nil {
 			_, err = n.configStore.Update(inc.ctx, cluster.SetFormerNames(record))
 		}
@@ -77,47 +77,54 @@ func (n *Node) announceOwnStatusStreams(ctx context.Context) error {
 	if err := n.SaveCheckpoint(ctx, state); err != nil { // A restore must keep the feature.
 		return err
 	}
-	if _, err := n.collectFormerNames(ctx, state, formernames.OwnStatusStreams); err != nil {
+	request := &pb.ListFormerNamesRequest{AwaitedFeatures: uint32(formernames.OwnStatusStreams)}
+	if err := n.listOwnerNames(ctx, state, request, func(*pb.ListFormerNamesResponse) {}); err != nil {
 		return err
 	}
 	_, err = n.configStore.Update(ctx, cluster.AddNameFeatures(formernames.OwnStatusConfirmed))
 	return err
 }
 
-// collectFormerNames asks the owner of each range in state. With awaited features, it only waits until each has seen those.
-func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State, awaited formernames.Features) (formernames.Record, error) {
+func (n *Node) collectFormerNames(ctx context.Context, state *cluster.State) (formernames.Record, error) {
+	var fingerprints, misleadingFingerprints []uint64
+	var features formernames.Features
+	err := n.listOwnerNames(ctx, state, new(pb.ListFormerNamesRequest), func(response *pb.ListFormerNamesResponse) {
+		fingerprints = append(fingerprints, response.Fingerprints...)
+		misleadingFingerprints = append(misleadingFingerprints, response.MisleadingFingerprints...)
+		features |= formernames.Features(response.Features)
+	})
+	return formernames.NewRecord(fingerprints, misleadingFingerprints, features), err
+}
+
+// listOwnerNames sends template to the owner of each range in state, and calls visit with one response at a time.
+func (n *Node) listOwnerNames(ctx context.Context, state *cluster.State, template *pb.ListFormerNamesRequest, visit func(*pb.ListFormerNamesResponse)) error {
 	timeout := formerNamesCallTimeout
-	if awaited != 0 {
+	if template.AwaitedFeatures != 0 {
 		timeout = featureCallTimeout
 	}
 	rangesByOwner := map[cluster.JournalID][]uint32{}
 	for _, r := range state.Ranges {
 		if r.Owner == 0 {
-			return "", series.Errorf(series.CodeUnavailable, "range %d has no owner", r.Index)
+			return series.Errorf(series.CodeUnavailable, "range %d has no owner", r.Index)
 		}
 		rangesByOwner[r.Owner] = append(rangesByOwner[r.Owner], r.Index)
 	}
 	owners := slices.Sorted(maps.Keys(rangesByOwner))
 	var mutex sync.Mutex
-	var fingerprints, misleadingFingerprints []uint64
-	var features formernames.Features
-	err := n.scheduler.ForEach(ctx, len(owners), maxConcurrentFormerListing, func(ctx context.Context, index int) error {
+	return n.scheduler.ForEach(ctx, len(owners), maxConcurrentFormerListing, func(ctx context.Context, index int) error {
 		for ranges := range slices.Chunk(rangesByOwner[owners[index]], pb.MaxQueryTargets) {
 			callContext, cancel := n.scheduler.WithTimeout(ctx, timeout)
-			request := &pb.ListFormerNamesRequest{Ranges: ranges, AwaitedFeatures: uint32(awaited)}
+			request := &pb.ListFormerNamesRequest{Ranges: ranges, AwaitedFeatures: template.AwaitedFeatures, ListsOwnIds: template.ListsOwnIds}
 			response, err := n.network.Node(state.Journals[owners[index]].Address).ListFormerNames(callContext, request)
 			if cancel(); err != nil {
 				return err
 			}
 			mutex.Lock()
-			fingerprints = append(fingerprints, response.Fingerprints...)
-			misleadingFingerprints = append(misleadingFingerprints, response.MisleadingFingerprints...)
-			features |= formernames.Features(response.Features)
+			visit(response)
 			mutex.Unlock()
 		}
 		return nil
 	})
-	return formernames.NewRecord(fingerprints, misleadingFingerprints, features), err
 }
 
 // ListFormerNames implements peer.Node.
@@ -129,8 +136,12 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 		_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.GetFormerNames().GetFeatures()&awaited == awaited })
 		return new(pb.ListFormerNamesResponse), err
 	}
-	// From this state on, the sequencer accepts no new former name. Those that it has accepted may not be committed yet.
-	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion5) }); err != nil {
+	version := cluster.FormatVersion5
+	if request.ListsOwnIds {
+		version = cluster.FormatVersion6
+	}
+	// From this version on, the sequencer creates no stream that the listing must find. Those that it has accepted may not be committed yet.
+	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(version) }); err != nil {
 		return nil, err
 	}
 	inc, err := n.getIncarnation()
@@ -145,6 +156,9 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 		return nil, err
 	}
 	defer release()
+	if request.ListsOwnIds {
+		return n.listOwnIDs(ctx, states)
+	}
 	response := new(pb.ListFormerNamesResponse)
 	for _, state := range states {
 		streams, err := n.trees.ListStreams(ctx, state, func(stream series.Stream) bool {

@@ -69,6 +69,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	n.scheduler.Go(func() { n.runFlushCheckpoints(inc) })
 	n.scheduler.Go(func() { n.runStoreTasks(inc) })
 	n.scheduler.Go(func() { n.recordFormerNames(inc); n.recordOwnStatusStreams(inc) })
+	n.scheduler.Go(func() { n.completeOwnIDs(inc) })
 	n.scheduler.Go(func() { inc.health.RunLoops(inc.ctx) })
 	n.scheduler.Go(func() { inc.health.RunTrial(inc.ctx, inc.writer) })
 	n.scheduler.Go(func() { inc.buffers.Run(inc.ctx) })
@@ -93,11 +94,11 @@ func (n *Node) connectComponents(inc *incarnation) {
 	inc.changeLog = subscription.NewLog(n.scheduler, id, len(getState().Ranges), n.config.BufferLimitBytes/changeLogDivisor)
 	inc.buffers.OnEnqueued = inc.changeLog.Append
 	inc.sequencer = ingest.NewSequencer(ingest.SequencerConfig{
-		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
+		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalContext: inc.ctx,
 		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
 		GetLatestTime:  inc.clock.getLatestTime, GetMedianTime: inc.clock.getMedianTime, ClockReady: inc.clock.ready, ReadRootMarks: n.trees.ReadMarks,
-		OwnStatusRefused: inc.ownStatusRefused,
+		OwnStatusRefused: inc.ownStatusRefused, DescribeStreams: n.describeStreams, RecordOwnIDs: n.recordOwnIDs,
 	})
 	inc.storeGate = storegate.New(n.identity, id, inc.ctx.Done())
 	inc.flushHealth = flush.NewHealth(n.scheduler)
@@ -125,7 +126,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	}
 	inc.ingest = ingest.NewServer(ingest.Dependencies{
 		Scheduler: n.scheduler, Journal: inc.writer, Buffers: inc.buffers, Sequencer: inc.sequencer,
-		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.RecordRefusal, DescribeStreams: n.describeStreams,
+		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.RecordRefusal,
 	})
 }
 

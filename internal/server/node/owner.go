@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
 )
 
 func (n *Node) connectAdministration(dependencies Dependencies) {
@@ -104,6 +105,11 @@ func (inc *incarnation) CommitUndoStep(undos []flush.RangeUndo) ([]flush.RangeUn
 	return inc.flusher.CommitUndoStep(inc.ctx, undos, inc.changeLog.Suspend)
 }
 
+// HoldRestoredNames implements admin.Owner.
+func (inc *incarnation) HoldRestoredNames(ctx context.Context, streams []series.Stream) (release func(), _ error) {
+	return inc.sequencer.HoldRestoredNames(ctx, streams)
+}
+
 // CommitRepair implements admin.Owner.
 func (inc *incarnation) CommitRepair(index uint32, step *tree.Verification) error {
 	if len(step.Damages) == 0 {
@@ -111,5 +117,6 @@ func (inc *incarnation) CommitRepair(index uint32, step *tree.Verification) erro
 	}
 	resume := inc.changeLog.Suspend(index)
 	defer resume()
+	defer inc.sequencer.ForgetNames()
 	return inc.flusher.DropDamage(inc.ctx, index, step)
 }

@@ -47,12 +47,17 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 	limiter := rate.NewLimiter(rate.Every(maxRouteInterval), routeUpdateBurst-1)
 	isHeartbeatDue := true
 	var sentFormerNames formernames.Record
+	sentCheckedNames := false
 	sites := siteNodeSelector{salt: cluster.JournalID(n.scheduler.Now().UnixNano()) * saltMultiplier}
 	for ctx.Err() == nil {
 		state, superseded := n.configStore.Watch()
 		update := n.getSharedRoutes(state).makeUpdate(sent)
-		if record := state.GetFormerNames(); record != sentFormerNames {
-			update.FormerNames, sentFormerNames = []byte(record), record
+		if record, checksNames := state.GetFormerNames(), state.Permits(cluster.FormatVersion6); record != sentFormerNames || checksNames != sentCheckedNames {
+			sentFormerNames, sentCheckedNames = record, checksNames
+			if checksNames && record.GetPhase() >= formernames.Listed {
+				record = record.WithFeatures(formernames.CheckedNames)
+			}
+			update.FormerNames = []byte(record)
 		}
 		if isHeartbeatDue {
 			update.SiteNodes = sites.selectChanged(state)

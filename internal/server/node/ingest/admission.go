@@ -50,7 +50,7 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 		sizeBytes := selected.sizeBytes + pending.sizeBytes
 		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
 		repeatsMutation := pending.request != nil && !order.addMutation(pending.request)
-		if index > 0 && (costBytes > maxCostBytes || pending.isOmitted() || repeatsMutation || pending.needsTagCheck()) {
+		if index > 0 && (costBytes > maxCostBytes || pending.isOmitted() || repeatsMutation || pending.needsTagCheck() || pending.startsPortion) {
 			break
 		}
 		selected = portion{mutations[:index+1], order != nil, sizeBytes, costBytes, writebuffer.GetMaxCostBytes(decoded)}
@@ -81,7 +81,22 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 	return nil
 }
 
+// admitPortion can return nil without progress, after it has removed an obstacle.
 func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
+	err := s.appendNextPortion(ctx, mayBlock)
+	pendingNames, isPending := errors.AsType[*pendingNamesError](err)
+	switch {
+	case isPending && !mayBlock:
+		return transport.ErrWouldBlock
+	case isPending:
+		return s.waitForNames(ctx, pendingNames.ranges)
+	case errors.Is(err, errPortionOutdated):
+		return nil
+	}
+	return err
+}
+
+func (s *session) appendNextPortion(ctx context.Context, mayBlock bool) error {
 	if s.pending[0].isOmitted() {
 		return s.skipDuplicates()
 	}

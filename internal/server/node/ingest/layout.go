@@ -28,6 +28,7 @@ type boundLayout struct {
 	journaled *record.Layout
 	streams   []*pb.Stream
 	ids       []series.StreamID
+	nameKinds []nameKind
 	ranges    []*ownedRange
 	buffers   *writebuffer.Columns
 	// memoryBytes is the result of measureLayout.
@@ -42,7 +43,8 @@ type boundLayout struct {
 	// The Sequencer's mutex guards these fields.
 	servedVersion      uint64
 	describedVersion   uint64
-	frameCount         int // Not yet added to the load of the ranges.
+	namedVersion       uint64 // That of the nameTable when the layout last wrote to its streams.
+	frameCount         int    // Not yet added to the load of the ranges.
 	loadTick           int
 	checkedFormerNames formernames.Record
 }
@@ -97,7 +99,7 @@ func parseLayout(message *pb.Layout, rangeCount int) (*boundLayout, error) {
 			layout.ownStatusStreams = append(layout.ownStatusStreams, column.Stream.ToSeries())
 		}
 		layout.streams = append(layout.streams, column.Stream)
-		layout.ids = append(layout.ids, stream.ID)
+		layout.ids, layout.nameKinds = append(layout.ids, stream.ID), append(layout.nameKinds, classifyName(stream))
 	}
 	return layout, nil
 }

@@ -81,10 +81,10 @@ func (s *Sequencer) WaitForRevision(ctx context.Context, revision int64) {
 func (s *Sequencer) waitForRanges(ctx context.Context, isSettled func() bool) {
 	for {
 		changed := s.watchRanges(isSettled)
-		if changed == nil || ctx.Err() != nil || task.TryReceive(s.config.JournalClosed) {
+		if changed == nil || ctx.Err() != nil || s.config.JournalContext.Err() != nil {
 			return
 		}
-		s.config.Scheduler.Select(task.Channels{changed, ctx.Done(), s.config.JournalClosed})
+		s.config.Scheduler.Select(task.Channels{changed, ctx.Done(), s.config.JournalContext.Done()})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -28,6 +29,10 @@ func (s *session) sendResumableRefusal(cause error) {
 	acceptedCount, _ := s.counter.getCounts()
 	response := s.recordRefusal(cause)
 	response.AcceptedCount = &acceptedCount
+	if failure := series.AsError(cause); response.FailedNumber != 0 && !failure.Retryable() {
+		// Up to release 0.5.0, a producer would fail all of its mutations for this node with a permanent refusal.
+		response.Failure, response.Refusal = response.Refusal, pb.NewError(series.Errorf(series.CodeUnavailable, "%s", failure.Message))
+	}
 	s.stream.Send(response)
 }
 

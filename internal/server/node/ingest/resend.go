@@ -238,7 +238,7 @@ func (s *Sequencer) waitForPortions(ctx context.Context, portionCount uint64) er
 		if hasCommitted == nil {
 			return nil
 		}
-		if s.config.Scheduler.Select(task.Channels{hasCommitted, ctx.Done(), s.config.JournalClosed}) != 0 {
+		if s.config.Scheduler.Select(task.Channels{hasCommitted, ctx.Done(), s.config.JournalContext.Done()}) != 0 {
 			return errWindowFull
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
@@ -29,10 +30,10 @@ type SequencerConfig struct {
 	NodeName  string
 	JournalID cluster.JournalID
 	Journal   Journal
-	// JournalClosed is closed when no call of ApplyChanges can be expected any more.
-	JournalClosed <-chan struct{}
-	Buffers       *writebuffer.Set
-	Slices        MarkReader
+	// JournalContext ends when no call of ApplyChanges can be expected any more.
+	JournalContext context.Context
+	Buffers        *writebuffer.Set
+	Slices         MarkReader
 	// ReadRootMarks is tree.Store.ReadMarks.
 	ReadRootMarks func(ctx context.Context, root []byte) ([]byte, error)
 	// UsesWholeQuota means that flushes start above admission.RefusalWatermark, so no write may wait for one there.
@@ -47,6 +48,9 @@ type SequencerConfig struct {
 	ClockReady <-chan struct{}
 	// OwnStatusRefused is notified when a write needs the feature formernames.OwnStatusStreams.
 	OwnStatusRefused task.Signal
+	DescribeStreams  DescribeFunc
+	// RecordOwnIDs adds ids to the cluster's set, and returns that once a checkpoint has it.
+	RecordOwnIDs func(ctx context.Context, ids []series.StreamID) (ownids.Set, error)
 }
 
 // Sequencer holds the ranges that a journal owns, and orders their writes with
@@ -74,6 +78,7 @@ type Sequencer struct {
 	portionCount  uint64 // Of all that were appended.
 	// tagChecks has the streams whose tags each source is checking, until that check is outdated.
 	tagChecks map[*source]map[series.StreamID]bool
+	names     nameTable
 }
 
 // source is the Sequencer's view of a session.
@@ -94,6 +99,7 @@ type source struct {
 func NewSequencer(config SequencerConfig) *Sequencer {
 	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1}
 	s.marks = newMarkTracker(func() uint64 { return uint64(max(config.GetMedianTime(), 0)) })
+	s.names = nameTable{entries: map[series.StreamID]nameEntry{}, version: 1}
 	s.tagChecks = map[*source]map[series.StreamID]bool{}
 	s.recentRate.addSample(config.Scheduler.Now(), 0)
 	s.window = config.Admission.NewWindow(admission.WindowConfig{
@@ -152,6 +158,10 @@ func (s *Sequencer) appendPortion(
 	if next.hasRequests && !s.marks.areRequestsNew(next.mutations) {
 		return nil, errOutcomeOutdated
 	}
+	names, err := s.checkNames(next.mutations)
+	if err != nil {
+		return nil, err
+	}
 	reservedBytes := s.volumes.getReservedBytes(from.volume)
 	progressed, err = s.checkBufferSpace(next, from, reservedBytes)
 	if err != nil {
@@ -176,6 +186,7 @@ func (s *Sequencer) appendPortion(
 	if next.hasRequests {
 		s.marks.recordAppend(next.mutations)
 	}
+	names.applyChanges(next.mutations)
 	entries, journaled := s.makeEntries(next.mutations)
 	s.config.Buffers.Reserve(journaled)
 	s.config.Journal.Append(entries, makeCompletion(journaled, granted))

@@ -6,7 +6,7 @@
 //     resend.go omits those that their range already has, according to marks.go and requests.go. tags.go checks updates of tags.
 //  3. admission.go divides them into portions, and waits until each has space. An admission.Window
 //     shares the journal among the producers, and reserve.go keeps space for light producers.
-//  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.
+//  4. sequencer.go checks a portion's ownership, has names.go compare its names with the stored ones, and gives it its position in the journal.
 //  5. Once that is committed, session.go makes it visible, and acknowledges it.
 //
 // Invariant: a mutation is acknowledged only after it is committed and visible, and
@@ -50,7 +50,7 @@ type Journal interface {
 	GetUsage() *pb.JournalUsage
 }
 
-// Dependencies connect a Server to the other components of its node. Only DescribeStreams may block.
+// Dependencies connect a Server to the other components of its node. No function may block.
 type Dependencies struct {
 	Scheduler task.Scheduler
 	Journal   Journal
@@ -59,8 +59,7 @@ type Dependencies struct {
 	// OnCommitted receives the encoded size of each committed portion.
 	OnCommitted func(journalBytes int64)
 	// OnRefused receives the cause of each refusal.
-	OnRefused       func(cause error)
-	DescribeStreams DescribeFunc
+	OnRefused func(cause error)
 }
 
 // Server serves the write streams of one journal. It is safe for concurrent use.

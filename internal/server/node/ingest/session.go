@@ -33,13 +33,12 @@ var errRunsNeedVersion5 = series.Errorf(series.CodeUnavailable, "a write to a ru
 // session is one connection of a producer. It accepts mutations in order, and none that
 // was sent between a refused one and its retry, so that a retry cannot be overtaken.
 type session struct {
-	scheduler       task.Scheduler
-	journal         Journal
-	buffers         *writebuffer.Set
-	sequencer       *Sequencer
-	onCommitted     func(journalBytes int64)
-	onRefused       func(cause error)
-	describeStreams DescribeFunc
+	scheduler   task.Scheduler
+	journal     Journal
+	buffers     *writebuffer.Set
+	sequencer   *Sequencer
+	onCommitted func(journalBytes int64)
+	onRefused   func(cause error)
 
 	stream     transport.Stream
 	generation uint64
@@ -92,9 +91,11 @@ type pendingMutation struct {
 	outcome    dedup.Outcome
 	// firstAttempt is nil except from a gateway of release 0.4.0.
 	firstAttempt *pb.WriteAttempt
-	// refusal, unless nil, is why a request that is not stored must not enter the journal.
+	// refusal, unless nil, is why a mutation that is not stored must not enter the journal.
 	refusal   error
 	isChecked bool // See admitTagUpdates.
+	// startsPortion is set if the check of its names must follow the append of the earlier mutations.
+	startsPortion bool
 	// onlyAddsTags is a condition of the check, so the journaled mutation omits it.
 	onlyAddsTags bool
 }
@@ -112,7 +113,6 @@ func (s *Server) newSession(stream transport.Stream, hello *pb.WriteHello, autho
 		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer},
 		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{}, authorizer: authorizer,
 		layoutMemory: s.layoutMemory, layoutAccount: layoutAccount{endSession: stream.Close}, activityMeter: &s.activity,
-		describeStreams: dependencies.DescribeStreams,
 	}
 }
 
@@ -159,7 +159,8 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 		return err
 	}
 	_, isAttemptRefused := errors.AsType[*staleStampError](err)
-	_, isFailed := errors.AsType[*failedMutationError](err)
+	failed, isFailed := errors.AsType[*failedMutationError](err)
+	isFailed = isFailed && failed.number != 0
 	_, isUnaudited := errors.AsType[*auditError](err)
 	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
 		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.

@@ -54,7 +54,7 @@ func (s *session) checkTagUpdates(ctx context.Context, updates []pendingMutation
 	if err := s.sequencer.waitForCommits(ctx, s.source); err != nil {
 		return err
 	}
-	described, err := s.describeStreams(ctx, ids)
+	described, err := s.sequencer.config.DescribeStreams(ctx, ids)
 	if err != nil {
 		return series.AsError(err)
 	}

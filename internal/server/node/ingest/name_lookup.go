@@ -1,0 +1,174 @@
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	nameTaskTimeout = 10 * time.Second
+	// A range whose nameTask has run for nameWaitTimeout is refused, so that the producer's other ranges continue.
+	nameWaitTimeout = 250 * time.Millisecond
+	// A larger nameTable is cleared, but at most once in nameTaskTimeout, so that each lookup has an effect.
+	maxNameTableBytes = 64 << 20
+)
+
+// nameTask reads or stores what a check of names needs. It outlives the sessions that wait for it.
+type nameTask struct {
+	startTime time.Time
+	done      chan struct{}
+	err       error // It is valid once done is closed.
+}
+
+// awaitedRange has no task if the range must wait for an undo.
+type awaitedRange struct {
+	owned *ownedRange
+	task  *nameTask
+}
+
+// pendingNamesError delays a portion. It never reaches a producer.
+type pendingNamesError struct{ ranges []awaitedRange }
+
+func (e *pendingNamesError) Error() string { return e.Unwrap().Error() }
+
+func (e *pendingNamesError) Unwrap() error {
+	return series.Errorf(series.CodeNotOwner, "the names of the streams in range %d are not known yet", e.ranges[0].owned.Range)
+}
+
+// waitForNames refuses those of ranges whose tasks fail or are slow.
+func (s *session) waitForNames(ctx context.Context, ranges []awaitedRange) error {
+	var refused []cluster.RangeEpoch
+	for _, awaited := range ranges {
+		if awaited.task == nil || !s.waitForNameTask(ctx, awaited.task) || awaited.task.err != nil {
+			refused = append(refused, awaited.owned.RangeEpoch)
+		}
+	}
+	if refused != nil {
+		return describeMissingRanges(refused)
+	}
+	s.receivedAt = s.scheduler.Now() // The wait says nothing about the load of this node.
+	return nil
+}
+
+func (s *session) waitForNameTask(ctx context.Context, awaited *nameTask) (isDone bool) {
+	remaining := nameWaitTimeout - s.scheduler.Since(awaited.startTime)
+	if isDone = task.TryReceive(awaited.done); isDone || remaining <= 0 {
+		return isDone
+	}
+	ctx, cancel := s.scheduler.WithTimeout(ctx, remaining)
+	defer cancel()
+	return s.scheduler.Wait(ctx, awaited.done)
+}
+
+// startNameTask calls run without the mutex, and then finish with it. It requires the mutex.
+func (s *Sequencer) startNameTask(started *nameTask, run func(context.Context) error, finish func()) {
+	started.startTime, started.done = s.config.Scheduler.Now(), make(chan struct{})
+	s.config.Scheduler.Go(func() {
+		defer close(started.done)
+		ctx, cancel := s.config.Scheduler.WithTimeout(s.config.JournalContext, nameTaskTimeout)
+		defer cancel()
+		started.err = run(ctx)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		finish()
+		isExpected := started.err == nil || series.HasCode(started.err, series.CodeNotOwner) || s.config.JournalContext.Err() != nil
+		if now := s.config.Scheduler.Now(); !isExpected && now.After(s.names.nextWarningTime) {
+			s.names.nextWarningTime = now.Add(time.Minute)
+			slog.Warn("cannot check the names of streams with IDs of their own, so their writes wait", "error", started.err)
+		}
+	})
+}
+
+// startLookups starts one task for each range of streams. It requires the mutex.
+func (s *Sequencer) startLookups(streams []ownedStream) (awaited []awaitedRange) {
+	table := &s.names
+	if now := s.config.Scheduler.Now(); len(streams) > 0 && table.sizeBytes > maxNameTableBytes && now.Sub(table.clearedAt) > nameTaskTimeout {
+		table.clearEntries()
+		table.clearedAt = now
+	}
+	idsByRange := map[*ownedRange][]series.StreamID{}
+	for _, stream := range streams {
+		if idsByRange[stream.owned] == nil {
+			awaited = append(awaited, awaitedRange{stream.owned, new(nameTask)})
+		}
+		idsByRange[stream.owned] = append(idsByRange[stream.owned], stream.id)
+		if ownids.IsDerivable(stream.id) { // A layout may have passed without an entry.
+			table.version++
+		}
+	}
+	for _, next := range awaited {
+		s.startLookup(next.task, next.owned.Epoch, idsByRange[next.owned])
+	}
+	return awaited
+}
+
+// startLookup gives ids entries that delay their mutations until lookup has read their names. It requires the mutex.
+func (s *Sequencer) startLookup(lookup *nameTask, epoch uint64, ids []series.StreamID) {
+	for _, id := range ids {
+		s.names.setEntry(id, nameEntry{epoch: epoch, lookup: lookup})
+	}
+	portionCount := s.portionCount
+	var baseNames []string
+	s.startNameTask(lookup, func(ctx context.Context) (err error) {
+		baseNames, err = s.readNames(ctx, portionCount, ids)
+		return err
+	}, func() {
+		for index, id := range ids {
+			switch {
+			case s.names.entries[id].lookup != lookup:
+			case lookup.err != nil:
+				s.names.forgetEntry(id)
+			default:
+				s.names.setEntry(id, nameEntry{epoch: epoch, baseName: baseNames[index]})
+			}
+		}
+	})
+}
+
+// readNames returns the base name of each of ids after the commit of portionCount portions, or "" for a stream that has none.
+func (s *Sequencer) readNames(ctx context.Context, portionCount uint64, ids []series.StreamID) ([]string, error) {
+	if err := s.waitForPortions(ctx, portionCount); err != nil {
+		return nil, err
+	}
+	streams, err := s.config.DescribeStreams(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	baseNames := make([]string, len(ids))
+	for index, stream := range streams {
+		if stream != nil {
+			baseNames[index] = stream.BaseName()
+		}
+	}
+	return baseNames, nil
+}
+
+// startRecording adds streams to savedOwnIDs, unless another call is doing that for its own. It requires the mutex.
+func (s *Sequencer) startRecording(streams []ownedStream) (awaited []awaitedRange) {
+	if len(streams) > 0 && s.names.recording == nil {
+		recording, ids := new(nameTask), make([]series.StreamID, len(streams))
+		for index, stream := range streams {
+			ids[index] = stream.id
+		}
+		var saved ownids.Set
+		s.names.recording = recording
+		s.startNameTask(recording, func(ctx context.Context) (err error) {
+			saved, err = s.config.RecordOwnIDs(ctx, ids)
+			return err
+		}, func() {
+			if s.names.recording = nil; recording.err == nil {
+				s.names.savedOwnIDs = saved
+			}
+		})
+	}
+	for _, stream := range streams {
+		awaited = append(awaited, awaitedRange{stream.owned, s.names.recording})
+	}
+	return awaited
+}
