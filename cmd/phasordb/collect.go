@@ -67,7 +67,6 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(make([]byte, min(len(devices)*garbageBytesPerDevice, maxGarbageBytes)))
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	cluster := c.newCluster(logger)
-	cluster.DeviceCount = len(devices)
 	defer cluster.Close()
 	instance, err := collector.New(collector.Options{
 		Name: name, Devices: devices, Store: cluster, Logger: logger,

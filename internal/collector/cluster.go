@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	// The client's copy of the unacknowledged frames holds a few seconds of them, because live frames wait behind it after an outage.
-	writerBytesPerDevice = 64 << 10
-	minWriterBytes       = 8 << 20
-	maxWriterBytes       = 64 << 20
-	maxConcurrentClaims  = 64
+	// writerBufferBytes exceeds what the sender leaves in flight for stalled ranges, so that those block no other write.
+	writerBufferBytes   = 64 << 20
+	maxConcurrentClaims = 64
 	// Each separate writer has its own connections. After separateClaimTimeout, an unavailable range lets other claims proceed.
 	maxSeparateWriters   = 4
 	separateClaimTimeout = 5 * time.Second
@@ -47,8 +45,7 @@ type WriteRunFunc func(ctx context.Context, run series.RunID, times []int64, val
 
 // Cluster is the Store that writes to PhasorDB. It connects late, so that collection can start while the cluster is down.
 type Cluster struct {
-	Dial        func(context.Context) (*client.Client, error)
-	DeviceCount int
+	Dial func(context.Context) (*client.Client, error)
 
 	// isConnected publishes the remaining fields.
 	isConnected atomic.Bool
@@ -63,8 +60,7 @@ type Cluster struct {
 // Connect implements Store.
 func (c *Cluster) Connect(ctx context.Context) (err error) {
 	if c.client, err = c.Dial(ctx); err == nil {
-		bufferBytes := min(max(int64(c.DeviceCount)*writerBytesPerDevice, minWriterBytes), maxWriterBytes)
-		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: bufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
+		c.writer, c.claims = c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes}), semaphore.NewWeighted(maxConcurrentClaims)
 		c.separateWriters = semaphore.NewWeighted(maxSeparateWriters)
 		c.isConnected.Store(true)
 	}

@@ -46,3 +46,12 @@ func (d *destination) Open(ctx context.Context, schema source.Schema) (sender.Wr
 		return ack, len(d.values), err
 	}, nil
 }
+
+// CheckWritable implements sender.Destination.
+func (d *destination) CheckWritable(ctx context.Context, schema source.Schema) error {
+	_, streams, err := resolveSchema(ctx, d.resolver, schema)
+	if err == nil {
+		_, err = d.ClaimStreams(ctx, streams)
+	}
+	return err
+}

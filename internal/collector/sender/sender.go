@@ -8,7 +8,6 @@ package sender
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,9 +27,12 @@ const (
 	// Otherwise one blocked device would fill the spool with the frames of all.
 	shrinkDelay = 3 * RetryDelay
 	// A segment of the backlog waits while maxBacklogPoints of those before it are unacknowledged, so that live frames
-	// find a short queue. Writes older than maxBacklogWait do not count, because their range may be stalled.
+	// find a short queue. The writes of stalled targets do not count.
 	maxBacklogPoints = 256 << 10
-	maxBacklogWait   = time.Second
+	// A target is stalled if none of its writes is acknowledged for stallTimeout. Once those targets have maxStalledPoints
+	// in flight, their batches are postponed. Otherwise they would fill the buffer of the destination, and block all writes.
+	stallTimeout     = time.Second
+	maxStalledPoints = 1 << 20
 	// maxCombinedBatches bounds the time for which the first batch waits for the encoding of the others.
 	maxCombinedBatches = 512
 	// maxIdleDuration bounds the open schemas of a device that changes its configuration without end, as with a location from a GPS receiver.
@@ -43,6 +45,8 @@ type Destination interface {
 	Connect(ctx context.Context) error
 	// Open returns the function that writes the batches of schema. Calls for different devices are concurrent.
 	Open(ctx context.Context, schema source.Schema) (WriteFunc, error)
+	// CheckWritable returns nil if a write of schema would not be refused. Unlike such a write, it fails no other.
+	CheckWritable(ctx context.Context, schema source.Schema) error
 	// CombineWrites calls submit, whose writes may share messages.
 	CombineWrites(submit func())
 }
@@ -67,6 +71,8 @@ type Sender struct {
 	openers            sync.WaitGroup
 	// hasOpened is notified when a target becomes writable.
 	hasOpened task.Signal
+	// hasRead is notified when the read of a file ends.
+	hasRead task.Signal
 
 	// Only the goroutine of Run uses the remaining fields.
 	targets map[source.Schema]*target
@@ -75,19 +81,11 @@ type Sender struct {
 	// unsent has the segments with records that were never loaded, oldest first. started has those with outstanding or postponed writes.
 	unsent, started []*delivery
 	sweptAt         time.Time
+	// hasResends is false if no delivery has a postponed target that is writable.
+	hasResends bool
+	// read is nil unless a file is being read.
+	read *fileRead
 }
-
-// target is the state of one schema.
-type target struct {
-	schema source.Schema
-	// write is nil while the schema is being opened.
-	write  atomic.Pointer[WriteFunc]
-	usedAt time.Time
-	// isAttempted is closed after the first attempt to open the schema.
-	isAttempted chan struct{}
-}
-
-func (t *target) isWritable() bool { return t.write.Load() != nil }
 
 // delivery is the state of one segment.
 type delivery struct {
@@ -98,7 +96,6 @@ type delivery struct {
 	isLoaded, isStarted bool
 	// isLive means that the sender has seen the segment while it was open. The others are the backlog.
 	isLive bool
-	sentAt time.Time
 	writes []pendingWrite
 	// postponed has the targets all of whose batches must be written again.
 	postponed []*target
@@ -118,7 +115,7 @@ type pendingWrite struct {
 func New(frames *spool.Spool, destination Destination, logger *slog.Logger, pollInterval time.Duration) *Sender {
 	return &Sender{
 		spool: frames, destination: destination, log: source.NewThrottledLog(logger), pollInterval: pollInterval,
-		hasOpened: task.NewSignal(), targets: map[source.Schema]*target{}, lastTargets: map[string]*target{},
+		hasOpened: task.NewSignal(), hasRead: task.NewSignal(), targets: map[source.Schema]*target{}, lastTargets: map[string]*target{},
 	}
 }
 
@@ -137,7 +134,10 @@ func (s *Sender) Run(ctx context.Context) {
 		for _, segment := range s.spool.TakeNewSegments() {
 			s.unsent = append(s.unsent, &delivery{segment: segment, isLive: s.spool.IsOpen(segment)})
 		}
-		s.advanceStarted(ctx)
+		s.collectAcks(ctx)
+		s.updateTargets()
+		s.finishRead()
+		s.releaseStarted()
 		if s.sendNext(ctx) {
 			continue
 		}
@@ -147,6 +147,7 @@ func (s *Sender) Run(ctx context.Context) {
 		case <-ticker.C:
 		case <-s.spool.HasUnsent:
 		case <-s.hasOpened:
+		case <-s.hasRead:
 		}
 	}
 }
@@ -165,31 +166,41 @@ func (s *Sender) retry(ctx context.Context, message string, attempt func() error
 	}
 }
 
-// sendNext writes the new records of the live segments, and then those of the oldest readable
-// segment of the backlog. It reports whether another segment can be due.
+// sendNext repeats postponed writes, and then writes the new records of the live segments, and those of the oldest
+// readable segment of the backlog. It reports whether another segment can be due.
 func (s *Sender) sendNext(ctx context.Context) (hasMore bool) {
+	s.resendPostponed(ctx)
 	now := time.Now()
 	var oldest *delivery
 	for _, d := range slices.Clone(s.unsent) {
 		switch {
 		case now.Before(d.retryAt):
 		case d.isLive:
-			hasMore = s.sendSegment(ctx, d, oldest != nil) || hasMore
-		case oldest == nil:
+			overtakesBacklog := oldest != nil
+			s.loadSegment(d, d.loadedCount, func(content spool.Content) {
+				// The first of a device's configurations gets the plain names, so a new one must not overtake those of the backlog.
+				hasNewSchema := func(batch source.Batch) bool { return s.targets[batch.Schema] == nil }
+				if overtakesBacklog && slices.ContainsFunc(content.Batches, hasNewSchema) {
+					d.isLive = !content.IsClosed
+				} else {
+					s.sendContent(ctx, d, content)
+				}
+			})
+			hasMore = hasMore || d.isLoaded
+		case oldest == nil && !s.isReadLate(now):
 			oldest = d
 		}
 	}
-	if oldest != nil && s.countBacklogPoints(now) < maxBacklogPoints {
-		s.sendSegment(ctx, oldest, false)
-		return true
+	if oldest != nil && s.countBacklogPoints() < maxBacklogPoints {
+		hasMore = s.loadSegment(oldest, oldest.loadedCount, func(content spool.Content) { s.sendContent(ctx, oldest, content) }) || hasMore
 	}
 	return hasMore
 }
 
-func (s *Sender) countBacklogPoints(now time.Time) (pointCount int) {
+func (s *Sender) countBacklogPoints() (pointCount int) {
 	for _, d := range s.started {
-		if !d.isLive && now.Sub(d.sentAt) < maxBacklogWait {
-			for _, pending := range d.writes {
+		for _, pending := range d.writes {
+			if !d.isLive && !pending.target.isStalled {
 				pointCount += pending.pointCount
 			}
 		}
@@ -197,20 +208,9 @@ func (s *Sender) countBacklogPoints(now time.Time) (pointCount int) {
 	return pointCount
 }
 
-// sendSegment writes the new records of next, and reports whether those were its last.
-func (s *Sender) sendSegment(ctx context.Context, next *delivery, overtakesBacklog bool) (isComplete bool) {
+// sendContent writes the new records of next.
+func (s *Sender) sendContent(ctx context.Context, next *delivery, content spool.Content) {
 	now := time.Now()
-	content, isLoaded := s.loadSegment(next, next.loadedCount)
-	// The first of a device's configurations gets the plain names, so a new one must not overtake those of the backlog.
-	hasNewSchema := func(batch source.Batch) bool { return s.targets[batch.Schema] == nil }
-	if overtakesBacklog && slices.ContainsFunc(content.Batches, hasNewSchema) {
-		next.isLive = !content.IsClosed
-		return false
-	}
-	if !isLoaded {
-		return false
-	}
-	defer func() { next.sentAt = time.Now() }()
 	if next.loadedCount, next.isLoaded = content.RecordCount, content.IsClosed; next.isLoaded {
 		s.unsent = slices.DeleteFunc(s.unsent, func(d *delivery) bool { return d == next })
 	}
@@ -218,17 +218,13 @@ func (s *Sender) sendSegment(ctx context.Context, next *delivery, overtakesBackl
 		next.isStarted, s.started = true, append(s.started, next)
 	}
 	var opening []*target
-	for batches := range slices.Chunk(content.Batches, maxCombinedBatches) {
-		s.destination.CombineWrites(func() {
-			for _, batch := range batches {
-				destination, isNew := s.selectTarget(ctx, batch.Schema, now)
-				if isNew {
-					opening = append(opening, destination)
-				}
-				s.writeBatch(ctx, next, destination, batch)
-			}
-		})
-	}
+	s.combineBatches(content.Batches, func(batch source.Batch) {
+		destination, isNew := s.selectTarget(ctx, batch.Schema, now)
+		if isNew {
+			opening = append(opening, destination)
+		}
+		s.writeBatch(ctx, next, destination, batch)
+	})
 	if len(opening) > 0 {
 		waitCtx, cancel := context.WithTimeout(ctx, maxOpenWait)
 		defer cancel()
@@ -236,149 +232,131 @@ func (s *Sender) sendSegment(ctx context.Context, next *delivery, overtakesBackl
 			task.System.Wait(waitCtx, opened.isAttempted)
 		}
 	}
-	return next.isLoaded
 }
 
-func (s *Sender) loadSegment(d *delivery, firstIndex int) (_ spool.Content, isLoaded bool) {
-	content, err := s.spool.Load(d.segment, firstIndex)
-	if err != nil {
-		s.log.LogError("cannot read a spool file: it is retried, and later frames are sent meanwhile", err)
-		d.retryAt = time.Now().Add(RetryDelay)
+func (s *Sender) combineBatches(batches []source.Batch, write func(source.Batch)) {
+	for combined := range slices.Chunk(batches, maxCombinedBatches) {
+		s.destination.CombineWrites(func() {
+			for _, batch := range combined {
+				write(batch)
+			}
+		})
 	}
-	return content, err == nil
 }
 
 func (s *Sender) writeBatch(ctx context.Context, d *delivery, destination *target, batch source.Batch) {
-	write := destination.write.Load()
-	if write == nil {
+	if !destination.isWritable() {
 		d.postpone(destination)
 		return
 	}
-	ack, pointCount, err := (*write)(ctx, batch)
+	ack, pointCount, err := (*destination.write.Load())(ctx, batch)
 	if err != nil {
 		s.failWrite(ctx, d, destination, err)
 		return
 	}
+	if destination.pendingPoints == 0 {
+		destination.progressAt = time.Now()
+	}
+	destination.pendingPoints += pointCount
 	d.writes = append(d.writes, pendingWrite{destination, ack, pointCount})
 }
 
 func (d *delivery) postpone(postponed *target) {
 	if !slices.Contains(d.postponed, postponed) {
 		d.postponed = append(d.postponed, postponed)
+		postponed.postponedCount++
 	}
+	postponed.wasWritable = false
 }
 
-// failWrite suspends the writes of failed for RetryDelay.
 func (s *Sender) failWrite(ctx context.Context, d *delivery, failed *target, err error) {
 	d.postpone(failed)
-	if write := failed.write.Swap(nil); write != nil && ctx.Err() == nil {
-		s.log.LogError("cannot complete a write: its frames are sent again", err)
-		s.openers.Go(func() {
-			if task.System.Sleep(ctx, RetryDelay) {
-				s.enableTarget(failed, *write)
+	s.suspendTarget(ctx, failed, err)
+}
+
+func (s *Sender) collectAcks(ctx context.Context) {
+	now := time.Now()
+	for _, d := range s.started {
+		d.writes = slices.DeleteFunc(d.writes, func(pending pendingWrite) bool {
+			if !task.TryReceive(pending.ack.Done()) {
+				return false
 			}
+			pending.target.pendingPoints, pending.target.progressAt = pending.target.pendingPoints-pending.pointCount, now
+			if err := pending.ack.Err(); err != nil {
+				s.failWrite(ctx, d, pending.target, err)
+			} else {
+				s.acknowledgedPoints.Add(int64(pending.pointCount))
+				d.acknowledgedAt = now
+			}
+			return true
 		})
 	}
 }
 
-func (s *Sender) enableTarget(enabled *target, write WriteFunc) {
-	enabled.write.Store(&write)
-	s.hasOpened.Notify()
-}
-
-// advanceStarted collects the acknowledgements, repeats the postponed writes that are possible, and releases the complete segments.
-func (s *Sender) advanceStarted(ctx context.Context) {
+// releaseStarted releases the complete segments, and shrinks those that are partly acknowledged.
+func (s *Sender) releaseStarted() {
 	now := time.Now()
 	s.started = slices.DeleteFunc(s.started, func(d *delivery) bool {
-		for ; len(d.writes) > 0 && task.TryReceive(d.writes[0].ack.Done()); d.writes = d.writes[1:] {
-			if err := d.writes[0].ack.Err(); err != nil {
-				s.failWrite(ctx, d, d.writes[0].target, err)
-			} else {
-				s.acknowledgedPoints.Add(int64(d.writes[0].pointCount))
-				d.acknowledgedAt = now
-			}
-			d.writes[0] = pendingWrite{}
-		}
-		isReadable := !now.Before(d.retryAt) && ctx.Err() == nil
-		if isReadable && slices.ContainsFunc(d.postponed, (*target).isWritable) {
-			s.resendPostponed(ctx, d)
-		}
 		switch {
-		case !d.isLoaded || len(d.writes) > 0:
-		case len(d.postponed) == 0:
+		case !d.isLoaded || s.isReading(d):
+		case len(d.writes) == 0 && len(d.postponed) == 0:
 			s.spool.Release(d.segment)
 			return true
-		case isReadable && !d.acknowledgedAt.IsZero() && now.Sub(d.acknowledgedAt) >= shrinkDelay:
-			s.shrinkSegment(d)
+		case !d.acknowledgedAt.IsZero() && now.Sub(d.acknowledgedAt) >= shrinkDelay && !now.Before(d.retryAt) && s.spool.CanShrink(d.segment):
+			s.loadSegment(d, 0, func(content spool.Content) { s.shrinkSegment(d, content) })
 		}
 		return false
 	})
 }
 
-func (s *Sender) shrinkSegment(d *delivery) {
-	content, isLoaded := s.loadSegment(d, 0)
-	if !isLoaded {
-		return
-	}
-	isPostponed := map[source.Schema]bool{}
+func (s *Sender) shrinkSegment(d *delivery, content spool.Content) {
+	isRetained := map[source.Schema]bool{}
 	for _, postponed := range d.postponed {
-		isPostponed[postponed.schema] = true
+		isRetained[postponed.schema] = true
 	}
-	remaining := slices.DeleteFunc(slices.Clone(content.Batches), func(batch source.Batch) bool { return !isPostponed[batch.Schema] })
-	d.segment, d.acknowledgedAt = s.spool.Shrink(d.segment, remaining), time.Time{}
+	for _, pending := range d.writes {
+		isRetained[pending.target.schema] = true
+	}
+	remaining := slices.DeleteFunc(slices.Clone(content.Batches), func(batch source.Batch) bool { return !isRetained[batch.Schema] })
+	if d.acknowledgedAt = (time.Time{}); len(remaining) > 0 && len(remaining) < len(content.Batches) {
+		d.segment = s.spool.Shrink(d.segment, remaining)
+	}
 }
 
-func (s *Sender) resendPostponed(ctx context.Context, d *delivery) {
-	content, isLoaded := s.loadSegment(d, 0)
-	if !isLoaded {
+// resendPostponed repeats the writes of the targets that have become writable, as a part of the backlog.
+func (s *Sender) resendPostponed(ctx context.Context) {
+	if !s.hasResends {
 		return
 	}
+	s.hasResends = false
+	now := time.Now()
+	for _, d := range s.started {
+		if !slices.ContainsFunc(d.postponed, (*target).isWritable) {
+			continue
+		}
+		if s.hasResends = true; now.Before(d.retryAt) {
+			continue
+		}
+		if s.countBacklogPoints() >= maxBacklogPoints || !s.loadSegment(d, 0, func(content spool.Content) { s.resendContent(ctx, d, content) }) && !s.isReadLate(now) {
+			return
+		}
+	}
+}
+
+func (s *Sender) resendContent(ctx context.Context, d *delivery, content spool.Content) {
 	writable := map[source.Schema]*target{}
 	d.postponed = slices.DeleteFunc(d.postponed, func(postponed *target) bool {
 		isWritable := postponed.isWritable()
 		if isWritable {
 			writable[postponed.schema] = postponed
+			postponed.postponedCount--
 		}
 		return isWritable
 	})
-	for _, batch := range content.Batches {
+	d.isLive = d.isLive && !d.isLoaded
+	s.combineBatches(content.Batches, func(batch source.Batch) {
 		if destination := writable[batch.Schema]; destination != nil {
 			s.writeBatch(ctx, d, destination, batch)
 		}
-	}
-}
-
-// selectTarget starts to open a new schema.
-func (s *Sender) selectTarget(ctx context.Context, schema source.Schema, now time.Time) (_ *target, isNew bool) {
-	if known := s.targets[schema]; known != nil {
-		known.usedAt = now
-		return known, false
-	}
-	device, _, _, _ := schema.Decode() // Destination.Open reports an invalid schema.
-	added, previous := &target{schema: schema, usedAt: now, isAttempted: make(chan struct{})}, s.lastTargets[device.Name]
-	s.targets[schema], s.lastTargets[device.Name] = added, added
-	s.openers.Go(func() {
-		if previous != nil { // The first of a device's configurations gets the plain names.
-			task.System.Wait(ctx, previous.isAttempted)
-		}
-		markAttempted := sync.OnceFunc(func() { close(added.isAttempted) })
-		s.retry(ctx, "cannot open the streams of a device: its frames stay buffered", func() error {
-			defer markAttempted()
-			write, err := s.destination.Open(ctx, schema)
-			if err == nil {
-				s.enableTarget(added, write)
-			}
-			return err
-		})
 	})
-	return added, true
-}
-
-func (s *Sender) closeIdleTargets() {
-	if now := time.Now(); now.Sub(s.sweptAt) >= maxIdleDuration {
-		s.sweptAt = now
-		maps.DeleteFunc(s.targets, func(_ source.Schema, idle *target) bool {
-			return idle.isWritable() && now.Sub(idle.usedAt) >= maxIdleDuration
-		})
-	}
 }

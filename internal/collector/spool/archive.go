@@ -2,10 +2,12 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/collector/source"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
@@ -18,6 +20,8 @@ const (
 	afterSuffix     = ".after"
 	// archiveShareDivisor limits the part of the spool that a faulty device can fill with undecoded frames.
 	archiveShareDivisor = 10
+	// queueShareDivisor limits the part of Options.MaxMemoryBytes that those frames may take in addition, while their files cannot be written.
+	queueShareDivisor = 16
 )
 
 // archive is the state of the files of undecoded frames, which an operator imports and removes.
@@ -28,6 +32,8 @@ type archive struct {
 	unsynced               []string
 	// needsMeasurement is set by a refusal, because the operator can have removed files.
 	needsMeasurement bool
+	// hasFailed is set if the last write failed.
+	hasFailed bool
 
 	// lastFiles has the newest file of each device. Only WriteFiles uses it.
 	lastFiles map[string]archiveFile
@@ -35,6 +41,8 @@ type archive struct {
 
 type queuedFrames struct {
 	deviceName string
+	// receivedSince precedes the arrival of the frames.
+	receivedSince time.Time
 	source.UndecodedFrames
 }
 
@@ -66,27 +74,31 @@ func (s *Spool) Archive(deviceName string, undecoded source.UndecodedFrames) (is
 		a.needsMeasurement = true
 		return false
 	}
-	a.queue, a.queuedBytes = append(a.queue, queuedFrames{deviceName, undecoded}), queuedBytes
+	if a.hasFailed && queuedBytes > s.options.MaxMemoryBytes/queueShareDivisor {
+		return false
+	}
+	a.queue, a.queuedBytes = append(a.queue, queuedFrames{deviceName, cmp.Or(s.heldSince, time.Now()), undecoded}), queuedBytes
 	return true
 }
 
-// writeArchive stops at the first error, and keeps the unwritten frames in the queue.
-func (s *Spool) writeArchive() error {
+// writeArchive stops at the first error, and keeps the unwritten frames in the queue. It then returns the receivedSince of the first.
+func (s *Spool) writeArchive() (receivedSince time.Time, _ error) {
 	s.mutex.Lock()
 	a, queue := &s.archive, s.archive.queue
 	s.mutex.Unlock()
 	for _, next := range queue {
 		names, addedBytes, err := s.writeUndecodedFrames(next)
-		if err != nil {
-			return fmt.Errorf("keep undecoded frames of device %q: %w", next.deviceName, err)
-		}
 		s.mutex.Lock()
+		if a.hasFailed = err != nil; a.hasFailed {
+			s.mutex.Unlock()
+			return next.receivedSince, fmt.Errorf("keep undecoded frames of device %q: %w", next.deviceName, err)
+		}
 		a.queue[0] = queuedFrames{}
 		a.queue, a.unsynced = a.queue[1:], append(a.unsynced, names...)
 		a.queuedBytes, a.fileBytes = a.queuedBytes-int64(len(next.Frames)), a.fileBytes+addedBytes
 		s.mutex.Unlock()
 	}
-	return nil
+	return receivedSince, nil
 }
 
 // writeUndecodedFrames returns the files that it has changed.

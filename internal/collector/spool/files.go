@@ -33,7 +33,11 @@ func (s *Spool) WriteFiles(heldSince time.Time) error {
 		}
 	}
 	// A frame leaves a held file only after it is in a segment or in the archive.
-	if err = errors.Join(err, s.writeArchive()); err == nil {
+	queuedSince, archiveError := s.writeArchive()
+	if archiveError != nil {
+		lostSince = slices.MinFunc([]time.Time{lostSince, queuedSince}, time.Time.Compare)
+	}
+	if err = errors.Join(err, archiveError); err == nil {
 		err = s.writeHeldFiles(updates)
 	}
 	s.mutex.Lock()
@@ -75,7 +79,7 @@ func (s *Spool) writeRecords(segment *Segment) (receivedSince time.Time, err err
 	defer s.mutex.Unlock()
 	s.fileBytes += fileBytes - segment.fileBytes
 	if segment.fileBytes, segment.isBusy, s.hasDiskFailed = fileBytes, false, err != nil; err == nil {
-		segment.writtenCount, segment.writtenBytes = segment.writtenCount+len(records), end
+		segment.writtenCount, segment.writtenBytes, segment.hasWritten = segment.writtenCount+len(records), end, true
 	}
 	return records[0].receivedSince, err
 }

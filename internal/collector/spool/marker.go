@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"io/fs"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
@@ -26,7 +27,7 @@ func (s *Spool) GetUncleanStop() (lostSince string, isUnclean bool) {
 
 func (m *marker) read(directory vfs.FS) error {
 	content, err := vfs.ReadFile(directory, markerName)
-	m.existed, m.previousTime = err == nil, string(content)
+	m.existed, m.previousTime = !errors.Is(err, fs.ErrNotExist), string(content)
 	return ignoreAbsence(err)
 }
 

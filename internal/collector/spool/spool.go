@@ -68,10 +68,10 @@ type Segment struct {
 	writtenCount                    int
 	writtenBytes                    int64
 	isClosed, isReleased, isCorrupt bool
+	// hasWritten is set once a write of the file has succeeded.
+	hasWritten bool
 	// replaced, unless nil, is released when this segment is synced or released.
 	replaced *Segment
-	// blockedSchemas has the schema of each batch of a result of Shrink.
-	blockedSchemas []source.Schema
 	// isBusy is set while WriteFiles or SyncFiles uses the file.
 	isBusy bool
 
@@ -104,8 +104,9 @@ type Spool struct {
 	released []*Segment
 	unsynced []string
 	held     heldFiles
-	// blockedCounts counts the blockedSchemas of the unreleased segments.
-	blockedCounts map[source.Schema]int
+	// isBlocked is the argument of SetBlockedSchemas. Those schemas may use maxBlockedBytes of memory while the disk fails.
+	isBlocked       map[source.Schema]bool
+	maxBlockedBytes int64
 	// heldSince is the argument of the last WriteFiles. No frame that is appended later arrived before it.
 	heldSince time.Time
 	// fileBytes is the size of all files of segments.
@@ -135,8 +136,7 @@ func parseFileName(name string) (number uint64, suffix string) {
 func Open(options Options) (*Spool, error) {
 	s := &Spool{
 		options: options, HasUnsent: task.NewSignal(), legacy: legacyDecoder{map[source.Schema]*source.RunAssigner{}},
-		blockedCounts: map[source.Schema]int{},
-		held:          heldFiles{updates: map[string]heldUpdate{}, sizes: map[string]int64{}}, archive: archive{lastFiles: map[string]archiveFile{}},
+		held: heldFiles{updates: map[string]heldUpdate{}, sizes: map[string]int64{}}, archive: archive{lastFiles: map[string]archiveFile{}},
 	}
 	names, err := options.Directory.List()
 	if err != nil {
@@ -167,7 +167,10 @@ func Open(options Options) (*Spool, error) {
 		}
 	}
 	s.archive.fileBytes = measureArchive(options.Directory, names)
-	return s, s.marker.read(options.Directory)
+	if err := s.marker.read(options.Directory); err != nil {
+		options.Logger.Error("cannot read when the previous collector stopped", "error", err)
+	}
+	return s, nil
 }
 
 // GetUsage returns the current totals.
@@ -182,15 +185,24 @@ func (s *Spool) countFreeBytes() int64 {
 	return s.options.MaxFileBytes - s.fileBytes - s.archive.fileBytes - s.held.totalBytes
 }
 
-// Append adds batches, which must not change later. It returns those that
-// exceed the memory limit while the disk is full, has failed or is too slow. The schemas that Shrink has
-// retained get only half of that limit, because their batches would fill the memory that the others pass through.
+// SetBlockedSchemas names the schemas that cannot be written now. Their batches would fill the memory that the others
+// pass through, so they get half of it. If there is no other, they leave an eighth to a device that connects later.
+func (s *Spool) SetBlockedSchemas(isBlocked map[source.Schema]bool, hasOthers bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isBlocked, s.maxBlockedBytes = isBlocked, s.options.MaxMemoryBytes/2; !hasOthers {
+		s.maxBlockedBytes = s.options.MaxMemoryBytes / 8 * 7
+	}
+}
+
+// Append adds batches, which must not change later. It returns those that exceed the memory
+// limit, or their share of it, while the disk is full, has failed or is too slow.
 func (s *Spool) Append(batches []source.Batch, now time.Time) (refused []source.Batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasDiskFailed && s.usage.MemoryBytes >= s.options.MaxMemoryBytes/2 {
+	if s.hasDiskFailed && s.usage.MemoryBytes >= s.maxBlockedBytes {
 		batches = slices.DeleteFunc(slices.Clone(batches), func(batch source.Batch) bool {
-			isBlocked := s.blockedCounts[batch.Schema] > 0
+			isBlocked := s.isBlocked[batch.Schema]
 			if isBlocked {
 				refused = append(refused, batch)
 			}
@@ -285,20 +297,33 @@ type Content struct {
 // Load returns the batches of the records of segment from firstIndex on. An error can be temporary.
 // Of a corrupt file, Load returns what precedes the damage. That file is kept after its release.
 func (s *Spool) Load(segment *Segment, firstIndex int) (Content, error) {
+	if content, isInMemory := s.LoadFromMemory(segment, firstIndex); isInMemory {
+		return content, nil
+	}
 	s.mutex.Lock()
-	inMemory, fileName, isClosed := segment.records, segment.fileName, segment.isClosed
+	fileName := segment.fileName
+	s.mutex.Unlock()
+	records, err := s.readRecords(segment, fileName)
+	if err != nil {
+		return Content{}, fmt.Errorf("read spool file %s: %w", fileName, err)
+	}
+	return newContent(records, firstIndex, true), nil
+}
+
+// LoadFromMemory is Load without I/O. Its calls may overlap those of Load.
+func (s *Spool) LoadFromMemory(segment *Segment, firstIndex int) (_ Content, isInMemory bool) {
+	s.mutex.Lock()
+	inMemory, isClosed := segment.records, segment.isClosed
 	s.mutex.Unlock()
 	var records [][]source.Batch
 	for _, next := range inMemory {
 		records = append(records, next.batches)
 	}
-	if inMemory == nil {
-		var err error
-		if records, err = s.readRecords(segment, fileName); err != nil {
-			return Content{}, fmt.Errorf("read spool file %s: %w", fileName, err)
-		}
-	}
-	return Content{joinRecords(records[min(firstIndex, len(records)):]), len(records), isClosed}, nil
+	return newContent(records, firstIndex, isClosed), inMemory != nil
+}
+
+func newContent(records [][]source.Batch, firstIndex int, isClosed bool) Content {
+	return Content{joinRecords(records[min(firstIndex, len(records)):]), len(records), isClosed}
 }
 
 // IsOpen reports whether segment receives the frames that arrive now.
@@ -344,6 +369,19 @@ func (s *Spool) Release(segment *Segment) {
 	s.releaseSegment(segment)
 }
 
+// CanShrink reports whether the memory has room for a replacement of segment, which stays there for as long as the disk is full.
+func (s *Spool) CanShrink(segment *Segment) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isReplacement := func(other *Segment) bool { return other.replaced != nil }
+	return !segment.hasStoredFrames() || s.usage.MemoryBytes < s.options.MaxMemoryBytes/2 || !slices.ContainsFunc(s.inMemory, isReplacement)
+}
+
+// hasStoredFrames reports whether a file can have frames of the segment that would survive a kill. It requires the mutex.
+func (segment *Segment) hasStoredFrames() bool {
+	return segment.records == nil || segment.hasWritten || segment.isBusy || segment.replaced != nil
+}
+
 // Shrink returns a closed segment that replaces segment. It has only the batches remaining, because the others are acknowledged.
 func (s *Spool) Shrink(segment *Segment, remaining []source.Batch) *Segment {
 	// Without a creation time, it is synced at once.
@@ -351,15 +389,11 @@ func (s *Spool) Shrink(segment *Segment, remaining []source.Batch) *Segment {
 	for index, batch := range remaining {
 		added.records[0].batches[index].Frames = slices.Clone(batch.Frames) // It can alias a whole file.
 		added.memoryBytes += int64(len(batch.Frames) + batchOverheadBytes)
-		added.blockedSchemas = append(added.blockedSchemas, batch.Schema)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, schema := range added.blockedSchemas {
-		s.blockedCounts[schema]++
-	}
 	added.fileName, s.usage.MemoryBytes = formatFileName(s.takeNumber(), openSuffix), s.usage.MemoryBytes+added.memoryBytes
-	if segment.fileBytes > 0 || segment.isBusy || segment.replaced != nil {
+	if segment.hasStoredFrames() {
 		added.replaced, s.inMemory = segment, slices.Insert(s.inMemory, 0, added)
 	} else { // No file has the frames, so the memory need not wait for the disk, which can be full.
 		added.records[0].receivedSince, s.inMemory = segment.records[0].receivedSince, slices.Insert(s.inMemory, slices.Index(s.inMemory, segment), added)
@@ -377,11 +411,6 @@ func (s *Spool) releaseSegment(segment *Segment) {
 		s.evictSegment(segment)
 	} else {
 		s.usage.SyncedBytes -= segment.fileBytes
-	}
-	for _, schema := range segment.blockedSchemas {
-		if s.blockedCounts[schema]--; s.blockedCounts[schema] == 0 {
-			delete(s.blockedCounts, schema)
-		}
 	}
 	segment.isReleased, s.released = true, append(s.released, segment)
 }

@@ -330,3 +330,18 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestUndecodedFramesStayWithinTheMemoryLimitWhileTheDiskIsFull(t *testing.T) {
+	const memoryBytes = 1 << 20
+	disk := memfs.New()
+	s := openSpool(t, disk, memoryBytes, 1<<30)
+	disk.SetCapacity(0)
+	undecoded, queuedBytes := source.UndecodedFrames{Frames: make([]byte, 1<<10), FrameCount: 1}, 0
+	for ; s.Archive("site", undecoded); queuedBytes += len(undecoded.Frames) {
+		require.Error(t, s.WriteFiles(testStart))
+		require.Less(t, queuedBytes, memoryBytes)
+	}
+	disk.SetCapacity(1 << 30)
+	require.NoError(t, s.WriteFiles(testStart))
+	require.True(t, s.Archive("site", undecoded))
+}

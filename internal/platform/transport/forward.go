@@ -56,8 +56,11 @@ func (d *Dialer) newTunnelDialer(forwarder, querySuffix string) *Dialer {
 func (d *Dialer) dialTunnel(ctx context.Context, forwarder, address, querySuffix string) (net.Conn, error) {
 	// The reader has buffered nothing, because a server sends nothing before a request.
 	conn, _, err := d.dialUpgraded(ctx, forwarder, ForwardPath+"?address="+url.QueryEscape(address)+querySuffix)
+	if series.HasCode(err, series.CodeUnauthorized) {
+		return nil, err // Every node has the same tokens, and without this one the owner cannot be reached to refuse it.
+	}
 	if err != nil {
-		// Only the owner can refuse permanently. A node that cannot forward answers 403 or 404.
+		// Only the owner can refuse a valid token permanently. A node that cannot forward answers 403 or 404.
 		return nil, series.Errorf(series.CodeUnavailable, "forward to %s: %v", address, err)
 	}
 	if d.tlsConfig != nil {

@@ -57,3 +57,9 @@ func TestTunnelToAnAddressThatIsNotPermittedFailsAsUnavailable(t *testing.T) {
 	require.ErrorContains(t, err, "is not a current node")
 	require.False(t, isReached.Load())
 }
+
+func TestTunnelWithARevokedTokenFailsAsUnauthorized(t *testing.T) {
+	forwarder := startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusUnauthorized) }))
+	_, err := NewDialer(nil, "revoked").ForwardThrough(forwarder).DialFramed(t.Context(), forwarder, WritePath)
+	require.Equal(t, series.CodeUnauthorized, series.AsError(err).Code)
+}

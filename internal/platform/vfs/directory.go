@@ -76,7 +76,27 @@ func (d *osDirectory) Create(name string) (File, error) {
 	return d.reserve.openFile(func() (File, error) { return d.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC) })
 }
 
-func (d *osDirectory) Open(name string) (File, error) { return d.openFile(name, os.O_RDWR) }
+func (d *osDirectory) Open(name string) (File, error) {
+	file, err := d.openFile(name, os.O_RDWR)
+	if errors.Is(err, unix.EROFS) { // The kernel remounts a file system in that way after an error.
+		if readable, readError := d.openFile(name, os.O_RDONLY); readError == nil {
+			return readOnlyFile{readable, err}, nil
+		}
+	}
+	return file, err
+}
+
+// readOnlyFile fails each change, and each sync, with err.
+type readOnlyFile struct {
+	File
+	err error
+}
+
+func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.err }
+
+func (f readOnlyFile) Sync() error { return f.err }
+
+func (f readOnlyFile) Truncate(int64) error { return f.err }
 
 func (d *osDirectory) openFile(name string, flags int) (File, error) {
 	file, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o640)
