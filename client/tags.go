@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/ownids"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,7 +30,7 @@ func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes 
 // UpdateEachStreamTags sets the tags in changes on existing streams, and removes those whose value is empty.
 // Other tags remain, and no later write of points undoes it. It needs the scopes read and write.
 //
-// With an error, nothing has changed, as when a stream does not exist or would get too many tags at the start of the call.
+// With an error, nothing has changed, as when a stream does not exist, is forbidden to the token, or would get too many tags at the start of the call.
 // Otherwise each of ids has its own outcome: its update is atomic, and a concurrent deletion or update can make only that one fail.
 func (c *Client) UpdateEachStreamTags(ctx context.Context, ids []series.StreamID, changes map[string]string) ([]series.TagOutcome, error) {
 	if len(changes) == 0 {
@@ -66,6 +68,11 @@ func (c *Client) ApplyTagUpdates(ctx context.Context, updates []series.Stream) (
 	}
 	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
 	defer writer.Close()
+	if len(pending) > 1 {
+		if err := writer.checkTagPermissions(ctx, pending); err != nil {
+			return nil, err
+		}
+	}
 	for round := 1; len(pending) > 0; round++ {
 		writer.sendTagUpdates(ctx, pending)
 		// The refusal is also that of the updates which the owner has discarded with it, so the streams say whom it concerns.
@@ -109,12 +116,73 @@ func (c *Client) checkTagUpdates(ctx context.Context, outcomes []tagUpdate) erro
 	return err
 }
 
+func (w *Writer) getTagLayout(update tagUpdate) *producer.Layout {
+	return w.layouts.getLayout(shortenName(series.Stream{ID: update.Stream.ID, Name: update.Stream.Name, Tags: update.changes}))
+}
+
+// CheckTagPermissions fails with series.CodeForbidden if the token may not make one of updates, which have their stored names. It changes nothing.
+// ApplyTagUpdates includes this check, so only a caller that divides its updates among several calls needs it.
+func (c *Client) CheckTagPermissions(ctx context.Context, updates []series.Stream) error {
+	checked := make([]tagUpdate, len(updates))
+	for index, update := range updates {
+		checked[index] = tagUpdate{&series.TagOutcome{Stream: update}, update.Tags}
+	}
+	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
+	defer writer.Close()
+	return writer.checkTagPermissions(ctx, checked)
+}
+
+func (w *Writer) checkTagPermissions(ctx context.Context, updates []tagUpdate) error {
+	err := w.sendAuxiliaryMutations(ctx, len(updates), func(index int) *Ack {
+		ack := w.newAck()
+		ack.write.AddTagCheck(w.getTagLayout(updates[index]))
+		return ack
+	})
+	if err == nil {
+		return nil
+	}
+	failure := *series.AsError(err)
+	failure.MayBeStored = false
+	return &failure
+}
+
+// CloseTagRequest is for a server of the cluster. Once it has succeeded, no attempt of the HTTP request of ctx updates
+// tags any more, although a late one can select streams that the others have not. It does nothing if the request has no number.
+func (c *Client) CloseTagRequest(ctx context.Context) error {
+	if _, isNumbered := requestid.GetRequest(ctx); !isNumbered {
+		return nil
+	}
+	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
+	defer writer.Close()
+	ids := requestid.ListClosingIDs(c.RangeCount())
+	return writer.sendAuxiliaryMutations(ctx, len(ids), func(index int) *Ack {
+		ack := writer.newRequestAck(ctx)
+		ack.write.AddClosing(writer.layouts.getLayout(series.Stream{ID: ids[index], Name: ids[index].String()}))
+		return ack
+	})
+}
+
+// sendAuxiliaryMutations submits count results of makeAck, and waits for them. It ignores
+// the refusals of the owners up to release 0.5.0, for which the kinds of those mutations are invalid.
+func (w *Writer) sendAuxiliaryMutations(ctx context.Context, count int, makeAck func(index int) *Ack) (err error) {
+	acks := make([]*Ack, count)
+	for index := 0; index < count && err == nil; index++ {
+		acks[index], err = w.submitWrite(ctx, makeAck(index))
+	}
+	for index := 0; index < count && err == nil; index++ {
+		if err = acks[index].Wait(ctx); series.HasCode(err, series.CodeInvalid) {
+			err = nil
+		}
+	}
+	return err
+}
+
 // sendTagUpdates sets the Failure of each of outcomes.
 func (w *Writer) sendTagUpdates(ctx context.Context, outcomes []tagUpdate) {
 	acks := make([]*Ack, len(outcomes))
 	for index, outcome := range outcomes {
 		ack := w.newRequestAck(ctx)
-		ack.write.AddTagUpdate(w.layouts.getLayout(shortenName(series.Stream{ID: outcome.Stream.ID, Name: outcome.Stream.Name, Tags: outcome.changes})))
+		ack.write.AddTagUpdate(w.getTagLayout(outcome))
 		var err error
 		acks[index], err = w.submitWrite(ctx, ack)
 		outcome.Failure = series.AsError(err)

@@ -28,5 +28,5 @@ func (x *AuditEntries) ToSeries() []series.AuditEntry {
 
 // IsAudited reports whether a mutation of kind k needs an entry in the audit log.
 func (k Mutation_Kind) IsAudited() bool {
-	return !k.HasPoints() && k != Mutation_KIND_DESCRIBE
+	return k == Mutation_KIND_DELETE_INTERVAL || k == Mutation_KIND_DELETE_STREAM || k == Mutation_KIND_UPDATE_TAGS
 }

@@ -35,6 +35,10 @@ const (
 	// Adds points to the run `run`, and replaces no point of another run. It needs format version 5.
 	// It is a kind because older servers refuse an unknown kind, but would ignore an unknown field.
 	Mutation_KIND_RUN_POINTS Mutation_Kind = 5
+	// Changes nothing, and is refused if the caller has no permission for KIND_UPDATE_TAGS. No journal has it.
+	Mutation_KIND_CHECK_TAGS Mutation_Kind = 6
+	// Stores only `request`, in the range of a reserved stream ID. See `closing_producer`. A journal has it as a deletion from that stream.
+	Mutation_KIND_CLOSE_REQUEST Mutation_Kind = 7
 )
 
 // Enum value maps for Mutation_Kind.
@@ -46,6 +50,8 @@ var (
 		3: "KIND_DESCRIBE",
 		4: "KIND_UPDATE_TAGS",
 		5: "KIND_RUN_POINTS",
+		6: "KIND_CHECK_TAGS",
+		7: "KIND_CLOSE_REQUEST",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"KIND_POINTS":          0,
@@ -54,6 +60,8 @@ var (
 		"KIND_DESCRIBE":        3,
 		"KIND_UPDATE_TAGS":     4,
 		"KIND_RUN_POINTS":      5,
+		"KIND_CHECK_TAGS":      6,
+		"KIND_CLOSE_REQUEST":   7,
 	}
 )
 
@@ -728,6 +736,8 @@ type Mutation struct {
 	OnlyAddsTags bool `protobuf:"varint,9,opt,name=only_adds_tags,json=onlyAddsTags,proto3" json:"only_adds_tags,omitempty"`
 	// KIND_RUN_POINTS: a nonzero series.RunID, of 16 bytes.
 	Run []byte `protobuf:"bytes,10,opt,name=run,proto3" json:"run,omitempty"`
+	// With `request`: the node also skips the mutation if its range has the same mark with this producer. No journal record has it.
+	ClosingProducer uint64 `protobuf:"fixed64,11,opt,name=closing_producer,json=closingProducer,proto3" json:"closing_producer,omitempty"`
 	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
 	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
 	// Set by the node from format version 2, in Unix nanoseconds. A deletion without it cannot be undone.
@@ -834,6 +844,13 @@ func (x *Mutation) GetRun() []byte {
 		return x.Run
 	}
 	return nil
+}
+
+func (x *Mutation) GetClosingProducer() uint64 {
+	if x != nil {
+		return x.ClosingProducer
+	}
+	return 0
 }
 
 func (x *Mutation) GetDeletionId() uint64 {
@@ -1344,7 +1361,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcd\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa5\x05\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
@@ -1356,17 +1373,20 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\arequest\x18\b \x01(\v2\x18.phasordb.v1.RequestMarkR\arequest\x12$\n" +
 	"\x0eonly_adds_tags\x18\t \x01(\bR\fonlyAddsTags\x12\x10\n" +
 	"\x03run\x18\n" +
-	" \x01(\fR\x03run\x12\x1f\n" +
+	" \x01(\fR\x03run\x12)\n" +
+	"\x10closing_producer\x18\v \x01(\x06R\x0fclosingProducer\x12\x1f\n" +
 	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
 	"deletionId\x12#\n" +
-	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"\x87\x01\n" +
+	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"\xb4\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vKIND_POINTS\x10\x00\x12\x18\n" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
 	"\rKIND_DESCRIBE\x10\x03\x12\x14\n" +
 	"\x10KIND_UPDATE_TAGS\x10\x04\x12\x13\n" +
-	"\x0fKIND_RUN_POINTS\x10\x05\"M\n" +
+	"\x0fKIND_RUN_POINTS\x10\x05\x12\x13\n" +
+	"\x0fKIND_CHECK_TAGS\x10\x06\x12\x16\n" +
+	"\x12KIND_CLOSE_REQUEST\x10\a\"M\n" +
 	"\x06Resend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xd8\x04\n" +

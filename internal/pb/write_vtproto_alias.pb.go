@@ -1460,6 +1460,16 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Run = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosingProducer", wireType)
+			}
+			m.ClosingProducer = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClosingProducer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 14:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletionId", wireType)

@@ -567,6 +567,12 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x71
 	}
+	if m.ClosingProducer != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClosingProducer))
+		i--
+		dAtA[i] = 0x59
+	}
 	if len(m.Run) > 0 {
 		i -= len(m.Run)
 		copy(dAtA[i:], m.Run)
@@ -1317,6 +1323,9 @@ func (m *Mutation) SizeVT() (n int) {
 	l = len(m.Run)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClosingProducer != 0 {
+		n += 9
 	}
 	if m.DeletionId != 0 {
 		n += 9

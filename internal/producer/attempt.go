@@ -58,6 +58,11 @@ func (p *part) makeRequestMark() *pb.RequestMark {
 	mark := &pb.RequestMark{Producer: a.request.Producer, Number: a.request.Number, Index: p.payload.requestIndex}
 	hasSingleRequest := a.request.Attempt != nil
 	switch {
+	case p.payload.kind == pb.Mutation_KIND_CLOSE_REQUEST:
+		mark.Producer, mark.Index = a.getClosingProducer(), 1
+		if !hasSingleRequest {
+			mark.Digest = uint32(a.request.Digest) | 1
+		}
 	case p.payload.block == nil && hasSingleRequest:
 		mark.Producer, mark.Index = p.shard.hashStream(mark.Producer, uint64(p.payload.kind)), 1
 	case p.payload.block == nil:
@@ -69,6 +74,15 @@ func (p *part) makeRequestMark() *pb.RequestMark {
 		mark.Digest = uint32(a.blockDigest) | 1
 	}
 	return mark
+}
+
+// getClosingProducer returns the producer of the marks with which the request of a has ended its updates of tags.
+func (a *attempt) getClosingProducer() uint64 {
+	hashed := binary.LittleEndian.AppendUint64(nil, a.request.Producer)
+	if a.request.Attempt == nil {
+		hashed = binary.LittleEndian.AppendUint64(hashed, a.request.Number)
+	}
+	return xxhash.Sum64(hashed) | 1
 }
 
 // failRefusedAttempts fails the unsent attempts of l to which a refusal by an owner of release 0.4.0 applies.

@@ -146,6 +146,9 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		if mutation.Kind == pb.Mutation_KIND_RUN_POINTS {
 			mutation.Run = entry.payload.run[:]
 		}
+		if mutation.Kind == pb.Mutation_KIND_UPDATE_TAGS && entry.request != nil {
+			mutation.ClosingProducer = entry.attempt.getClosingProducer()
+		}
 		mutation.Points = buildBlock(r.entries[start:end])
 		if entry.attempt != nil {
 			r.addToAttemptSpan(&entry.attempt.message)

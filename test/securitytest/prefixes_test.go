@@ -236,6 +236,9 @@ func (c *securedCluster) testPrefixes(t *testing.T) {
 		}
 	}
 	t.Run("StatusTags", func(t *testing.T) { checkStatusTags(t, restricted, linked) })
+	t.Run("ReusedID", func(t *testing.T) { c.checkReusedID(t, restricted) })
+	t.Run("RefusedTagUpdate", func(t *testing.T) { c.checkRefusedTagUpdate(t, restricted) })
+	t.Run("RequestMark", func(t *testing.T) { c.checkRequestMark(t, restricted) })
 	list, err := c.runCommand(t, secret, "snapshot", "list")
 	require.NoError(t, err)
 	require.Regexp(t, `(?m)^current .* - +- +-$`, list)
@@ -258,6 +261,75 @@ func checkStatusTags(t *testing.T, s *session, linked series.Stream) {
 	}
 	s.requireStatus(t, 200, "PATCH /v1/streams?stream="+linked.Name, `{"tags": {"bay": "3"}}`)
 	s.requireStatus(t, 200, "DELETE /v1/streams?stream="+linked.Name, "")
+}
+
+// checkReusedID moves streams out of the prefixes of s, which then sees their deletions and cannot change their successors.
+func (c *securedCluster) checkReusedID(t *testing.T, s *session) {
+	ctx := t.Context()
+	for index, name := range []string{"grid/sub7/moved/V", "north::moved/V", "grid/sub7/moved/V@" + uuid.NewString()} {
+		former, since := series.Named(name), fmt.Sprint("moved-", index)
+		successor := series.Named("grid/sub8/secret@" + former.ID.String())
+		c.admin.requireStatus(t, 200, "POST /v1/snapshots", `{"name": "`+since+`-empty"}`)
+		require.NoError(t, c.admin.writePoint(ctx, former, firstTime, 1))
+		c.admin.requireStatus(t, 200, "POST /v1/snapshots", `{"name": "`+since+`"}`)
+		c.admin.requireStatus(t, 200, "DELETE /v1/streams?stream="+name, "")
+		require.NoError(t, c.admin.writePoint(ctx, successor, firstTime, 2))
+
+		for _, request := range [][2]string{
+			{"POST /v1/write", fmt.Sprintf(`{"streams": [{"name": %q, "times": [%d], "values": [3]}]}`, name, firstTime)},
+			{"DELETE /v1/streams?stream=" + name}, {"PATCH /v1/streams?stream=" + name, `{"tags": {"bay": "2"}}`},
+		} {
+			status, reply := s.sendRequest(ctx, request[0], request[1])
+			require.Contains(t, []int{400, 403, 404}, status, request[0])
+			require.NotContains(t, reply, "secret")
+		}
+		require.Contains(t, c.admin.requireStatus(t, 200, "GET /v1/raw?stream="+successor.Name, ""), `"values":[2]`)
+		for range 2 {
+			for _, selection := range []string{"since=" + since + "&stream=" + name, "contains=moved/V&since=" + since + "-empty"} {
+				reply := s.requireStatus(t, 200, "GET /v1/changes?"+selection, "")
+				require.Contains(t, reply, name, selection)
+				require.NotContains(t, reply, "secret")
+			}
+			c.admin.requireStatus(t, 200, "DELETE /v1/streams?stream="+successor.Name, "")
+		}
+		for _, snapshot := range []string{since, since + "-empty"} {
+			c.admin.requireStatus(t, 200, "DELETE /v1/snapshots/"+snapshot, "")
+		}
+	}
+}
+
+// checkRefusedTagUpdate selects a stream with its own ID among permitted ones, over HTTP and in Go.
+func (c *securedCluster) checkRefusedTagUpdate(t *testing.T, s *session) {
+	streams := []series.Stream{series.Named("grid/sub7/refused/own@" + uuid.NewString())}
+	for index := range 20 {
+		streams = append(streams, series.Named(fmt.Sprint("grid/sub7/refused/", index)))
+	}
+	for _, stream := range streams {
+		require.NoError(t, c.admin.writePoint(t.Context(), stream, firstTime, 1))
+	}
+	s.requireStatus(t, 403, "PATCH /v1/streams?prefix=grid/sub7/refused/", `{"tags": {"bay": "2"}}`)
+	err := s.UpdateTags(t.Context(), series.ListIDs(streams), map[string]string{"bay": "2"})
+	requireCode(t, series.CodeForbidden, err)
+	require.False(t, series.AsError(err).MayBeStored)
+	require.NotContains(t, s.requireStatus(t, 200, "GET /v1/streams?prefix=grid/sub7/refused/", ""), "bay")
+	require.NoError(t, s.UpdateTags(t.Context(), series.ListIDs(streams[1:]), map[string]string{"bay": "2"}))
+}
+
+// checkRequestMark requires that a token cannot store the mark of another client's HTTP request with a permitted write.
+func (c *securedCluster) checkRequestMark(t *testing.T, s *session) {
+	stream, state := series.Named("grid/sub7/marked"), c.LoadConfigStore(t.Context()).Snapshot()
+	record := state.Ranges[series.RangeOf(stream.ID, len(state.Ranges))]
+	request := listMutations(stream, s, record.Epoch)[0]
+	request.Mutations[0].Number, request.Mutations[0].Request = 1, &pb.RequestMark{Producer: 1, Number: uint64(time.Now().UnixNano()), Index: 1}
+	conn, err := s.dialer.DialFramed(t.Context(), state.Journals[record.Owner].Address, transport.WritePath)
+	require.NoError(t, err)
+	defer conn.Close()
+	response := new(pb.WriteResponse)
+	for _, message := range []pb.Message{&pb.WriteHello{Producer: rand.Uint64(), Generation: 1, NumbersMutations: true}, request} {
+		conn.Send(message)
+		require.NoError(t, conn.Receive(response))
+	}
+	require.Equal(t, string(series.CodeForbidden), response.Refusal.GetCode(), "%v", response)
 }
 
 // listForgedStreams returns the other streams, and their IDs under names within the prefixes.

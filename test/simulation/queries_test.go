@@ -5,6 +5,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/query/source"
 	nodequery "github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -22,7 +23,7 @@ func (s *nodeService) newPeers(ownAddress string) *nodequery.Peers {
 func (s *nodeService) openQueries(ctx context.Context) (context.Context, source.Owner, *nodequery.Peers) {
 	peers := s.newPeers(s.address)
 	service := nodequery.NewService(s.Node, s.GetSnapshotService(), s.GetTreeStore().(*tree.Store), peers)
-	return admission.WithController(ctx, admission.NewController(peers.Scheduler, 4)), service, peers
+	return admission.WithController(security.WithCaller(ctx, security.Caller{}), admission.NewController(peers.Scheduler, 4)), service, peers
 }
 
 type simulatedOwner struct {

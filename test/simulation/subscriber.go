@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/subscriber"
@@ -46,6 +47,11 @@ func (c *Cluster) startSubscriber(batchCounts ...int) *subscriberClient {
 	return c.workload.subscriber
 }
 
+// serveSubscriber adds the caller, as the guard of a real server does.
+func (s *nodeService) serveSubscriber(ctx context.Context, request *pb.SubscribeRequest, send func(*pb.SubscribeResponse) error) error {
+	return s.Subscribe(security.WithCaller(ctx, security.Caller{}), request, send)
+}
+
 // makeSubscriberConfig returns once there are routes, or ctx has ended.
 func (c *Cluster) makeSubscriberConfig(ctx context.Context, endpoint *network.Endpoint) subscriber.Config {
 	scheduler := endpoint.Process.GetScheduler()
@@ -65,7 +71,7 @@ func (c *Cluster) makeSubscriberConfig(ctx context.Context, endpoint *network.En
 		},
 		WatchRoutes: func() (*producer.RouteTable, <-chan struct{}) { return routes, routesChanged.Next() },
 		Subscribe: func(ctx context.Context, address string, request *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error) error {
-			return network.CallStream(ctx, endpoint, address, (*nodeService).Subscribe, request, consume)
+			return network.CallStream(ctx, endpoint, address, (*nodeService).serveSubscriber, request, consume)
 		},
 	}
 }

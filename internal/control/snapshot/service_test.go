@@ -121,7 +121,9 @@ func TestWriteTokenLeavesSnapshotsToAdministrators(t *testing.T) {
 	delegateContext := func(ctx context.Context) context.Context {
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
 		delegation.SetHeader(request)
-		return security.WithCaller(t.Context(), security.Caller{Actor: "certificate:node"}.ResolveDelegation(request.Header))
+		caller, err := security.Caller{Actor: "certificate:node"}.ResolveDelegation(request.Header)
+		require.NoError(t, err)
+		return security.WithCaller(t.Context(), caller)
 	}
 	c, writer, administrator := newFakeCluster(), newContext(security.ScopeWrite), newContext(security.ScopeAdmin)
 	createSnapshot := func(ctx context.Context, name string) error {

@@ -19,7 +19,7 @@ const (
 )
 
 // UpdateTags applies changes to the streams that the parameters select as in a query. With an error, none has changed,
-// unless it is a requestid.AttemptRefusedError. Otherwise each has its own outcome.
+// unless it is a requestid.AttemptRefusedError or has MayBeStored. Otherwise each has its own outcome.
 func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (outcomes []series.TagOutcome, _ error) {
 	if err := CheckParameters(r.Parameters, []string{"stream", "id", "prefix", "contains", "tag"}); err != nil {
 		return nil, err
@@ -39,12 +39,17 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 	if err := r.getExecutor().ReserveMemory(ctx, callStreamCount*streamBytes*tagUpdateCopyCount); err != nil {
 		return nil, err
 	}
-	for batch := range slices.Chunk(streams, callStreamCount) {
-		updates := make([]series.Stream, len(batch))
-		for index, stream := range batch {
-			updates[index] = series.Stream{ID: stream.ID, Name: stream.Name, Tags: changes}
+	updates := make([]series.Stream, len(streams))
+	for index, stream := range streams {
+		updates[index] = series.Stream{ID: stream.ID, Name: stream.Name, Tags: changes}
+	}
+	for batch := range slices.Chunk(updates[min(callStreamCount, len(updates)):], callStreamCount) {
+		if err := r.Client.CheckTagPermissions(ctx, batch); err != nil {
+			return nil, err
 		}
-		batchOutcomes, err := r.Client.ApplyTagUpdates(ctx, updates)
+	}
+	for batch := range slices.Chunk(updates, callStreamCount) {
+		batchOutcomes, err := r.Client.ApplyTagUpdates(ctx, batch)
 		if err != nil && len(outcomes) == 0 {
 			return nil, err
 		}
@@ -56,6 +61,13 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (ou
 	for _, outcome := range outcomes {
 		if outcome.Failure != nil && errors.As(outcome.Failure, new(*requestid.AttemptRefusedError)) {
 			return nil, outcome.Failure
+		}
+	}
+	if r.hasAnyParameter("prefix", "contains", "tag") && series.SummarizeTagOutcomes(outcomes) == nil {
+		if err := r.Client.CloseTagRequest(ctx); err != nil {
+			failure := *series.AsError(err)
+			failure.MayBeStored = true
+			return nil, &failure
 		}
 	}
 	return outcomes, nil

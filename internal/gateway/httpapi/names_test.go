@@ -24,6 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/requestid"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -33,6 +34,7 @@ func TestNames(t *testing.T) {
 		"OwnID": testCanonicalNames, "SharedSuffix": testSharedSuffix, "Paging": testPagingOfOwnIDs, "PlacementKey": testPlacementKeys,
 		"TagComparisons": testTagComparisons, "ConcurrentSharedSuffix": testConcurrentSharedSuffix, "PipelinedSharedSuffix": testPipelinedSharedSuffix,
 		"LiteralIDs": testLiteralIDs, "ReusedID": testReusedID, "LateAttempt": testLateAttemptCreatesNoStream,
+		"LateTagUpdate": testLateTagUpdateChangesNoLaterStream,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -247,6 +249,27 @@ func testLateAttemptCreatesNoStream(t *testing.T, s *testServer) {
 		}
 	}
 	require.Empty(t, s.listNames(t, "prefix=late/"))
+}
+
+func testLateTagUpdateChangesNoLaterStream(t *testing.T, s *testServer) {
+	const body = `{"tags":{"scale":"100"}}`
+	released := s.newFencedRequest(43, placeholderStamp, "PATCH /v1/streams?prefix=released/", body)
+	released.parameters.Set("start_time", formatNumber(time.Now()))
+	for prefix, request := range map[string]*fencedRequest{
+		"numbered/": s.newNumberedRequest(42, "PATCH /v1/streams?prefix=numbered/", body), "released/": released,
+	} {
+		s.writeStream(t, prefix+"first", "", "1", "1")
+		request.sendUntilStored(t)
+		for index := range 20 {
+			s.writeStream(t, fmt.Sprint(prefix, index), "", "1", "1")
+		}
+		s.requireStatus(t, "POST /v1/snapshots", fmt.Sprintf(`{"name":"%s-flush"}`, prefix[:len(prefix)-1]), http.StatusOK)
+		request.sendUntilStored(t)
+		require.Equal(t, []string{prefix + "first"}, s.listNames(t, "tag=scale=100&prefix="+prefix))
+	}
+	closingID := requestid.ListClosingIDs(s.client.RangeCount())[0].String()
+	require.Empty(t, s.listNames(t, "contains="+closingID))
+	require.NotContains(t, s.requireStatus(t, "GET /v1/deletions", "", http.StatusOK), closingID)
 }
 
 // testReusedID sends each former name on each route that changes a stream, through the node that has accepted it.

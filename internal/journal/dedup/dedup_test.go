@@ -110,3 +110,10 @@ func TestSummaryEncoding(t *testing.T) {
 	truncated.AddSummaries(encoded[:len(encoded)-1], cluster.Position{})
 	require.EqualValues(t, uint64(math.MaxUint64), truncated.Evicted.MinRequestNumber)
 }
+
+func TestMarkWithoutADigestCoversNoNumberedRequest(t *testing.T) {
+	forged, mutation := Mark{Producer: 1, Number: 5, Index: MaxIndex}, Mark{Producer: 1, Number: 6, Index: 1, Digest: 1}
+	if actual := forged.FindOutcome(mutation); actual != NotStored {
+		t.Errorf("the outcome is %v, expected NotStored", actual)
+	}
+}

@@ -50,7 +50,7 @@ const (
 
 // FindOutcome requires that m is the newest mark of the producer of mutation.
 func (m Mark) FindOutcome(mutation Mark) Outcome {
-	isSameRequest := m.hasSingleRequest() || (m.Number == mutation.Number && m.Digest == mutation.Digest)
+	isSameRequest := m.hasSingleRequest() && mutation.hasSingleRequest() || (m.Number == mutation.Number && m.Digest == mutation.Digest)
 	switch {
 	case isSameRequest && m.Index >= mutation.Index:
 		return Stored

@@ -22,6 +22,10 @@ func encodeBody(t testing.TB, kinds ...pb.Mutation_Kind) []byte {
 func TestEveryDefinedKindHasASupportedVersion(t *testing.T) {
 	for kind, name := range pb.Mutation_Kind_name {
 		version, err := FindRequiredVersion(encodeBody(t, pb.Mutation_Kind(kind)))
+		if kind := pb.Mutation_Kind(kind); kind == pb.Mutation_KIND_CHECK_TAGS || kind == pb.Mutation_KIND_CLOSE_REQUEST {
+			require.ErrorContains(t, err, "unknown kind", "no journal may have %s", name)
+			continue
+		}
 		require.NoError(t, err, name)
 		require.Equal(t, kindVersions[kind], version, name)
 		require.True(t, version.IsSupported(), name)

@@ -4,6 +4,7 @@ package delegation
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 )
@@ -33,7 +34,7 @@ func GetOrigin(ctx context.Context) Origin {
 
 // SetHeader adds the origin of its context, if it has one, to an outgoing request.
 func SetHeader(request *http.Request) {
-	if origin := GetOrigin(request.Context()); origin.Actor != "" {
+	if origin := GetOrigin(request.Context()); origin.Actor != "" || len(origin.Prefixes) > 0 {
 		values := url.Values{"actor": {origin.Actor}, "address": {origin.Address}, "prefix": origin.Prefixes}
 		if origin.LacksAdminScope {
 			values.Set("admin", "false")
@@ -42,11 +43,15 @@ func SetHeader(request *http.Request) {
 	}
 }
 
-// ParseHeader returns the origin that an incoming request claims.
-func ParseHeader(header http.Header) (_ Origin, isDelegated bool) {
-	values, _ := url.ParseQuery(header.Get(headerName))
-	origin := Origin{
-		Actor: values.Get("actor"), Address: values.Get("address"), LacksAdminScope: values.Get("admin") == "false", Prefixes: values["prefix"],
+// ParseHeader returns the origin that an incoming request claims. A malformed header is an error, because any part of it can restrict the request.
+func ParseHeader(header http.Header) (_ Origin, isDelegated bool, _ error) {
+	texts := header.Values(headerName)
+	if len(texts) == 0 {
+		return Origin{}, false, nil
 	}
-	return origin, origin.Actor != ""
+	values, err := url.ParseQuery(texts[0])
+	if err != nil || len(texts) > 1 || values.Get("actor") == "" || values.Has("admin") && values.Get("admin") != "false" {
+		return Origin{}, false, fmt.Errorf("the header %s is %.256q, expected one URL query with an actor", headerName, texts)
+	}
+	return Origin{Actor: values.Get("actor"), Address: values.Get("address"), LacksAdminScope: values.Has("admin"), Prefixes: values["prefix"]}, true, nil
 }

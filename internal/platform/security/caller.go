@@ -2,6 +2,7 @@ package security
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -49,6 +50,15 @@ func WithCaller(ctx context.Context, caller Caller) context.Context {
 func GetCaller(ctx context.Context) Caller {
 	caller, _ := ctx.Value(callerKey{}).(Caller)
 	return caller
+}
+
+// RequireCaller is GetCaller for work that reveals streams. It fails if ctx has no caller, because the zero Caller has every right.
+func RequireCaller(ctx context.Context) (Caller, error) {
+	caller, isSet := ctx.Value(callerKey{}).(Caller)
+	if !isSet {
+		return caller, series.Errorf(series.CodeForbidden, "the context of the request has no caller")
+	}
+	return caller, nil
 }
 
 // HasToken reports whether c has presented a token to this server, or to the aggregator of its writes.
@@ -139,16 +149,22 @@ func RequireScope(ctx context.Context, scope Scope) error {
 }
 
 // ResolveDelegation returns the caller on whose behalf c makes a request. A caller with a token cannot delegate.
-func (c Caller) ResolveDelegation(header http.Header) Caller {
+func (c Caller) ResolveDelegation(header http.Header) (Caller, error) {
 	if c.HasToken() {
-		return c
+		return c, nil
 	}
-	origin, isDelegated := delegation.ParseHeader(header)
+	origin, isDelegated, err := delegation.ParseHeader(header)
+	if err == nil && slices.Contains(origin.Prefixes, "") {
+		err = errors.New("it has an empty prefix")
+	}
+	if err != nil {
+		return c, series.Errorf(series.CodeForbidden, "the caller of a delegated request is unknown: %v", err)
+	}
 	if !isDelegated {
-		return c
+		return c, nil
 	}
 	return Caller{
 		Actor: origin.Actor, Address: origin.Address, Via: c.Actor + " at " + c.Address,
 		Prefixes: origin.Prefixes, originLacksAdminScope: origin.LacksAdminScope,
-	}
+	}, nil
 }

@@ -2,6 +2,7 @@ package security
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -104,4 +105,19 @@ func TestReleasedServerFindsNoLimitedToken(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(content), `"name": "full",`, `"name": "full", "prefixes": ["a/"],`, 1)), 0o600))
 	_, err = ListTokens(path)
 	require.ErrorContains(t, err, "expected it in limited_tokens")
+}
+
+func TestMalformedDelegationIsRefused(t *testing.T) {
+	resolve := func(texts ...string) (Caller, error) {
+		return Caller{Actor: "certificate:node"}.ResolveDelegation(http.Header{"Phasordb-On-Behalf-Of": texts})
+	}
+	actual, err := resolve("actor=a&prefix=a%2F")
+	require.NoError(t, err)
+	require.Equal(t, Prefixes{"a/"}, actual.Prefixes)
+	for _, texts := range [][]string{
+		{""}, {"prefix=a%2F"}, {"actor=a&prefix=a%2"}, {"actor=a&prefix=a;b"}, {"actor=a&prefix="}, {"actor=a&admin=no"}, {"actor=a", "actor=a&prefix=a%2F"},
+	} {
+		_, err := resolve(texts...)
+		require.True(t, series.HasCode(err, series.CodeForbidden), "%q", texts)
+	}
 }

@@ -60,7 +60,9 @@ func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresse
 			transport.LimitAnonymousRequest(writer, request)
 		}
 		if err == nil {
-			caller = caller.ResolveDelegation(request.Header)
+			caller, err = caller.ResolveDelegation(request.Header)
+		}
+		if err == nil {
 			err = p.checkRestriction(caller, pattern)
 		}
 		recordCause := func(cause error) {

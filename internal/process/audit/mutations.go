@@ -44,6 +44,16 @@ func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind, streams []*pb.S
 	return err
 }
 
+// CheckRequestMarks refuses a token, because a forged mark would make an owner skip the writes of another client. Only gateways send marks.
+func (a *WriteAuthorizer) CheckRequestMarks() error {
+	if !a.Caller.HasToken() {
+		return nil
+	}
+	err := series.Errorf(series.CodeForbidden, "only a server may send the mark of an HTTP request")
+	a.Log.RecordRefusal(a.Caller, "mutation with a request mark", err)
+	return err
+}
+
 // RecordMutation queues an entry for each of streams.
 func (a *WriteAuthorizer) RecordMutation(ctx context.Context, mutation *pb.Mutation, streams []*pb.Stream) error {
 	if err := a.Log.checkProgress(); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/server/node/readview"
 	"github.com/phasordb/phasordb/internal/server/node/subscription"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -33,6 +34,7 @@ func (n *Node) Subscribe(ctx context.Context, request *pb.SubscribeRequest, send
 		Limits:            cmp.Or(n.config.SubscriptionLimits, subscription.DefaultLimits),
 		MigratedEpochSum:  n.configStore.Snapshot().Upgrade.MigratedEpochSum,
 		GetClosedSequence: inc.writer.GetClosedSequence,
+		GetOwnIDs:         func() ownids.Set { return n.configStore.Snapshot().Settings.OwnIDs },
 		SaveRoot:          n.rootSaver.saveRoot,
 	}
 	return server.Serve(ctx, request, send)

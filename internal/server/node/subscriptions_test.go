@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
@@ -27,7 +28,7 @@ type testSubscriber struct {
 }
 
 func (f *fixture) subscribe(after *pb.Stamp) *testSubscriber {
-	ctx, cancel := context.WithCancel(f.t.Context())
+	ctx, cancel := context.WithCancel(security.WithCaller(f.t.Context(), security.Caller{}))
 	s := &testSubscriber{cancel: cancel, receiving: make(chan struct{}, 1), progress: after}
 	request := &pb.SubscribeRequest{Starts: []*pb.SubscribeRequest_Start{{Ranges: []uint32{0}, After: after}}}
 	s.result = startCall(func() error { return f.node.Subscribe(ctx, request, s.receive) })

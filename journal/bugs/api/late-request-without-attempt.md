@@ -22,5 +22,8 @@
 then 2, and the proxy delivers the first request last. In the other, the client writes 1, 2 and 1. The node receives the same bytes in the same order, on open connections. It must keep 2 in the first
 history, and store 1 in the second. Refusing requests without the header would end all plain HTTP and line protocol clients.
 
+A second attempt looked for a step that an abandoned request cannot take. A buffering proxy answers `Expect: 100-continue` itself. A redirect to a URL with a fresh number stops a request that is delayed before it,
+but curl follows none by default, and the proxy can as well delay the redirected request. No number then orders it, because the server cannot tell which later writes are of the same client. Neither was built.
+
 **Tests.** `TestDelayedDeregistrationKeepsTheRegistrationOfAReturnedServer`, and the deletion with `created` in the HTTP API's test of snapshots.
 `TestAbandonedRequests/LateRequestWithoutAnAttempt` is an expected failure.

@@ -11,6 +11,8 @@ import (
 type Authorizer interface {
 	// CheckPermission does not block. Its result must be constant, because it is called once for each layout and kind.
 	CheckPermission(_ pb.Mutation_Kind, streams []*pb.Stream) error
+	// CheckRequestMarks refuses a caller that may not state the identity of an HTTP request. It does not block.
+	CheckRequestMarks() error
 	// RecordMutation receives each valid mutation that is not a write of points. An error refuses it.
 	RecordMutation(_ context.Context, _ *pb.Mutation, streams []*pb.Stream) error
 	// WaitUntilRecorded is called before such mutations are journaled. An error refuses them.
@@ -23,6 +25,8 @@ var Unrestricted Authorizer = unrestricted{}
 type unrestricted struct{}
 
 func (unrestricted) CheckPermission(pb.Mutation_Kind, []*pb.Stream) error { return nil }
+
+func (unrestricted) CheckRequestMarks() error { return nil }
 
 func (unrestricted) RecordMutation(context.Context, *pb.Mutation, []*pb.Stream) error { return nil }
 

@@ -41,7 +41,17 @@ func (p pendingMutation) getRequestKey() requestKey {
 
 // findRequestOutcome looks up a mutation of an HTTP request. It requires the mutex, and the marks of the pending slices.
 func (t *markTracker) findRequestOutcome(pending pendingMutation) dedup.Outcome {
-	key, mutation := pending.getRequestKey(), dedup.MakeRequestMark(pending.request)
+	mutation := dedup.MakeRequestMark(pending.request)
+	outcome := t.findMarkOutcome(pending, mutation)
+	if outcome == dedup.NotStored && pending.closingProducer != 0 {
+		mutation.Producer = pending.closingProducer
+		return t.findMarkOutcome(pending, mutation)
+	}
+	return outcome
+}
+
+func (t *markTracker) findMarkOutcome(pending pendingMutation, mutation dedup.Mark) dedup.Outcome {
+	key := requestKey{pending.layout.ranges[0], mutation.Producer}
 	m := &key.owned.marks
 	newest, isFound := t.uncommitted[key]
 	if !isFound {

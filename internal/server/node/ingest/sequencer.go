@@ -254,6 +254,8 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 				add(pending.layout, description)
 			}
 			s.countPoints(pending.layout, pending.pointCount)
+		case pb.Mutation_KIND_CLOSE_REQUEST:
+			pending.mutation = makeClosingEntry(pending.mutation)
 		case pb.Mutation_KIND_DELETE_INTERVAL:
 			s.markDeletion(pending.mutation)
 		case pb.Mutation_KIND_DELETE_STREAM:

@@ -89,6 +89,8 @@ type pendingMutation struct {
 	request    *pb.RequestMark
 	isResolved bool
 	outcome    dedup.Outcome
+	// closingProducer is that of pb.Mutation, or 0.
+	closingProducer uint64
 	// firstAttempt is nil except from a gateway of release 0.4.0.
 	firstAttempt *pb.WriteAttempt
 	// refusal, unless nil, is why a mutation that is not stored must not enter the journal.
@@ -297,6 +299,21 @@ func (s *session) validateMutation(now time.Time, validator *record.Validator, r
 			"a mutation with a request mark has number=%d index=%d request_number=%d and %d columns, expected a number, a positive int32, an int64 and one column",
 			number, request.Index, request.Number, len(layout.ids))
 	}
+	if request != nil {
+		if err := s.authorizer.CheckRequestMarks(); err != nil {
+			return pendingMutation{}, err
+		}
+	}
+	switch received.Kind {
+	case pb.Mutation_KIND_CHECK_TAGS:
+		return s.validateTagCheck(received, layout)
+	case pb.Mutation_KIND_CLOSE_REQUEST:
+		return s.validateClosing(received, layout)
+	}
+	var closingProducer uint64
+	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS {
+		closingProducer = received.ClosingProducer
+	}
 	if onlyAddsTags && received.Kind != pb.Mutation_KIND_UPDATE_TAGS {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a mutation of kind %v has only_adds_tags", received.Kind)
 	}
@@ -326,7 +343,7 @@ func (s *session) validateMutation(now time.Time, validator *record.Validator, r
 	decoded := record.MeasureMutation(received, len(layout.ids))
 	return pendingMutation{
 		mutation: received, layout: layout, pointCount: pointCount, sizeBytes: int64(sizeBytes), decoded: decoded,
-		number: number, resend: resend, request: request, onlyAddsTags: onlyAddsTags,
+		number: number, resend: resend, request: request, onlyAddsTags: onlyAddsTags, closingProducer: closingProducer,
 		liveTime: liveTime, awaitsTurn: pointCount >= minBackfillPoints && liveTime == 0,
 	}, nil
 }

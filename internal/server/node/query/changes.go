@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -68,10 +67,9 @@ func (s *service) listDeletedStreams(
 	if state, err = state.LoadIdentities(ctx); err != nil {
 		return nil, err
 	}
-	deleted, err := s.store.ListDeletedStreams(ctx, state, version)
-	deleted = slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+	deleted, err := s.store.SelectDeletedStreams(ctx, state, version, func(stream series.Stream) bool {
 		stream.Tags = request.Tags
-		return stream.Name == "" || !isMatch(stream)
+		return stream.Name != "" && isMatch(stream)
 	})
 	if err != nil || len(deleted) == 0 || len(request.Tags) == 0 {
 		return deleted, err

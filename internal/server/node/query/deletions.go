@@ -17,6 +17,10 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 	if err := validateRanges(request.Ranges); err != nil {
 		return nil, err
 	}
+	caller, err := security.RequireCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if !s.pendingCalls.TryAcquire(1) {
 		return nil, errOverloaded
 	}
@@ -31,7 +35,7 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 	}
 	response := new(pb.ListDeletionsResponse)
 	defer releaseAfterSend(ctx, response, s.lists, 1)
-	prefixes := security.GetCaller(ctx).Prefixes
+	prefixes := caller.Prefixes
 	isOmitted, byRange := newDeletionFilter(request, prefixes), make([][]series.Deletion, len(states))
 	var matchCount atomic.Int64
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) error {

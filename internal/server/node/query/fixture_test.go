@@ -18,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/query/source"
@@ -58,6 +59,7 @@ func newFixture(t testing.TB) *fixture {
 			f.mutex.Lock()
 			intercept := f.intercept
 			f.mutex.Unlock()
+			request = request.WithContext(addCaller(request.Context()))
 			if intercept != nil {
 				intercept(response, request, handler)
 			} else {
@@ -74,6 +76,11 @@ func newFixture(t testing.TB) *fixture {
 	}
 	t.Cleanup(f.client.Close)
 	return f
+}
+
+// addCaller does what the guard of a server does for a caller with every right.
+func addCaller(ctx context.Context) context.Context {
+	return security.WithCaller(ctx, security.Caller{})
 }
 
 // singleOwner is a cluster whose one range belongs to the node that asks.

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A page ends at most pageDuration after its first element.
-	pageDuration = 2 * time.Second
+	// maxPageDuration is half of the time in which a client must receive a page.
+	maxPageDuration = 30 * time.Second
 	// minBlockPoints is the number of merged points at which they are compressed.
 	minBlockPoints = 1024
 	// typicalStoredPointBytes estimates how many points fill a page of blocks.
@@ -44,14 +44,25 @@ type pageBuilder struct {
 	interval       series.Interval
 	page           *pb.Page
 	remainingBytes int
-	deadline       time.Time          // Zero before the first element.
+	deadline       time.Time // The result of getPageDeadline.
+	hasElement     bool
 	expiry         *treeformat.Expiry // It is set by openExpiry, and can be nil.
 }
 
-func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, responseBytes int) *pageBuilder {
+// getPageDeadline returns the time at which the pages of a call end although they are not full. The next page has another
+// snapshot, which can divide an atomic write, so that happens only when the call would otherwise fail without any progress.
+func getPageDeadline(ctx context.Context) time.Time {
+	duration := maxPageDuration
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		duration = min(duration, time.Until(deadline)/2)
+	}
+	return time.Now().Add(duration)
+}
+
+func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, responseBytes int, deadline time.Time) *pageBuilder {
 	return &pageBuilder{
 		reader: reader, target: request.Targets[targetIndex], interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
-		remainingBytes: request.LimitPageBytes(responseBytes),
+		remainingBytes: request.LimitPageBytes(responseBytes), deadline: deadline,
 	}
 }
 
@@ -104,13 +115,11 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 // reserve accounts for an element that starts at a time. If the page is full,
 // it makes that element the start of the remainder and returns errPageFull.
 func (b *pageBuilder) reserve(start int64, sizeBytes int) error {
-	if b.deadline.IsZero() {
-		b.deadline = time.Now().Add(pageDuration)
-	} else if b.remainingBytes <= 0 || time.Until(b.deadline) <= 0 {
+	if b.hasElement && (b.remainingBytes <= 0 || time.Until(b.deadline) <= 0) {
 		b.page.Remainder = &pb.Interval{Start: start, End: b.interval.End}
 		return errPageFull
 	}
-	b.remainingBytes -= sizeBytes
+	b.remainingBytes, b.hasElement = b.remainingBytes-sizeBytes, true
 	return nil
 }
 

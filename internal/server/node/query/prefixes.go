@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/security"
@@ -17,18 +16,33 @@ type restrictedSource struct {
 	Source
 	service  *service
 	prefixes security.Prefixes
-	// readsHistory keeps the state of a deleted stream whose name was in prefixes.
-	readsHistory bool
+	// changesSince, unless 0, keeps the state of a stream that was deleted after that snapshot under a name in prefixes.
+	// A query of changes reports all of its time, and so nothing of a successor with its ID.
+	changesSince series.SnapshotID
 }
 
-// restrictSource returns source itself unless the caller has prefixes.
+// restrictSource returns source itself if the caller has no prefixes.
 func (s *service) restrictSource(ctx context.Context, source Source, request any) Source {
-	prefixes := security.GetCaller(ctx).Prefixes
-	if len(prefixes) == 0 {
+	caller, err := security.RequireCaller(ctx)
+	if err != nil {
+		return refusingSource{err}
+	}
+	if len(caller.Prefixes) == 0 {
 		return source
 	}
 	queryRequest, _ := request.(*pb.QueryRequest)
-	return restrictedSource{source, s, prefixes, queryRequest.GetChanges() != nil}
+	return restrictedSource{source, s, caller.Prefixes, series.SnapshotID(queryRequest.GetChanges().GetSince())}
+}
+
+// refusingSource serves a call whose rights are unknown.
+type refusingSource struct{ cause error }
+
+func (r refusingSource) SnapshotStreams(context.Context, []series.StreamID) ([]tree.RangeState, func(), error) {
+	return nil, nil, r.cause
+}
+
+func (r refusingSource) SnapshotRanges(context.Context, []uint32) ([]tree.RangeState, func(), error) {
+	return nil, nil, r.cause
 }
 
 // isHidden reports whether state can be the replacement that a restrictedSource has returned.
@@ -46,11 +60,8 @@ func (r restrictedSource) SnapshotStreams(ctx context.Context, ids []series.Stre
 		targets[index] = treeread.Target{State: states[index], ID: id, Interval: series.AllTime}
 	}
 	visit := func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
-		name, err := r.findName(ctx, targets[index], reader, exists)
-		if err == nil && security.MayBeForged(name) { // The caller may be the rightful reader, to whom the stream must not seem empty.
-			return series.Errorf(series.CodeForbidden, "stream %s has a name that belongs to no prefix; an administrator must copy it to its right name", ids[index])
-		}
-		if err == nil && r.prefixes.Contains(name) {
+		isVisible, err := r.isVisible(ctx, targets[index], reader, exists)
+		if isVisible {
 			visible[index] = states[index]
 		}
 		return err
@@ -63,23 +74,50 @@ func (r restrictedSource) SnapshotStreams(ctx context.Context, ids []series.Stre
 	return visible, release, nil
 }
 
-// findName returns the empty string for an absent stream.
-func (r restrictedSource) findName(ctx context.Context, target treeread.Target, reader *tree.Reader, exists bool) (string, error) {
+func (r restrictedSource) isVisible(ctx context.Context, target treeread.Target, reader *tree.Reader, exists bool) (_ bool, err error) {
+	var stream series.Stream
 	if exists {
-		if stream, err := reader.Stream(ctx); !series.HasCode(err, series.CodeNotFound) {
-			return stream.Name, err
+		if stream, err = reader.Stream(ctx); err != nil && !series.HasCode(err, series.CodeNotFound) {
+			return false, err
 		}
 	}
-	if !r.readsHistory {
-		return "", nil
+	switch {
+	case security.MayBeForged(stream.Name): // The caller may be the rightful reader, to whom the stream must not seem empty.
+		return false, series.Errorf(series.CodeForbidden, "stream %s has a name that belongs to no prefix; an administrator must copy it to its right name", target.ID)
+	case r.prefixes.Contains(stream.Name):
+		return true, nil
+	case r.changesSince == 0:
+		return false, nil
+	default:
+		return r.wasVisible(ctx, target)
+	}
+}
+
+// wasVisible reports whether the ID of target has had a name in the prefixes since the snapshot changesSince.
+func (r restrictedSource) wasVisible(ctx context.Context, target treeread.Target) (bool, error) {
+	roots, err := r.service.snapshots.LoadRoots(ctx, r.changesSince)
+	if err != nil {
+		return false, err
+	}
+	root := roots[series.RangeOf(target.ID, len(roots))]
+	var original series.Stream // The history can have forgotten its deletion.
+	reader, err := r.service.store.OpenStream(ctx, tree.RangeState{Root: root}, target.ID)
+	if err == nil {
+		original, err = reader.Stream(ctx)
+	}
+	if err != nil && !series.HasCode(err, series.CodeNotFound) {
+		return false, err
+	}
+	since, err := tree.GetVersion(root)
+	if err != nil || r.prefixes.Contains(original.Name) {
+		return err == nil, err
 	}
 	state, err := target.State.LoadIdentities(ctx)
 	if err != nil {
-		return "", err
+		return false, err
 	}
-	deleted, err := r.service.store.ListDeletedStreams(ctx, state, 0)
-	if index := slices.IndexFunc(deleted, func(stream series.Stream) bool { return stream.ID == target.ID }); index >= 0 {
-		return deleted[index].Name, nil
-	}
-	return "", err
+	deleted, err := r.service.store.SelectDeletedStreams(ctx, state, since, func(stream series.Stream) bool {
+		return stream.ID == target.ID && r.prefixes.Contains(stream.Name)
+	})
+	return len(deleted) > 0, err
 }

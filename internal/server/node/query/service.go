@@ -153,10 +153,11 @@ func (s *service) fillPages(ctx context.Context, request *pb.QueryRequest, ids [
 	for index, id := range ids {
 		targets[index] = treeread.Target{State: states[index], ID: id, Interval: request.Targets[index].Interval.ToSeries(), Threshold: request.Targets[index].Threshold}
 	}
-	access := predictAccess(request, newPageBuilder(nil, request, 0, responseBytes).remainingBytes)
+	access := predictAccess(request, request.LimitPageBytes(responseBytes))
+	deadline := getPageDeadline(ctx)
 	access.IsOnlyQuery = true
 	return s.store.VisitStreams(ctx, targets, access, s.sections.limitVisitor(states, func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
-		builder := newPageBuilder(reader, request, index, responseBytes)
+		builder := newPageBuilder(reader, request, index, responseBytes, deadline)
 		response.Pages[index] = builder.page
 		if request.GetChanges() != nil {
 			return s.addChanges(ctx, builder, states[index], ids[index], request)

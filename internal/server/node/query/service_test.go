@@ -286,7 +286,7 @@ func TestResponsesAreSmallWhileManyLargeOnesAreUnsent(t *testing.T) {
 		service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, singleOwner{})
 		countCompleteResponses := func(ctx context.Context) (completeCount int) {
 			for range 20 {
-				response, err := service.Query(ctx, request)
+				response, err := service.Query(addCaller(ctx), request)
 				if err != nil {
 					t.Fatal(err)
 				}

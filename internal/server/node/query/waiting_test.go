@@ -32,7 +32,9 @@ func TestWaitingListHoldsNoSnapshot(t *testing.T) {
 		source := new(blockingSource)
 		service := query.NewService(source, nil, nil, singleOwner{})
 		for range 100 {
-			go func() { _, _ = service.ListStreams(t.Context(), &pb.ListStreamsRequest{Ranges: []uint32{0}}) }()
+			go func() {
+				_, _ = service.ListStreams(addCaller(t.Context()), &pb.ListStreamsRequest{Ranges: []uint32{0}})
+			}()
 		}
 		synctest.Wait()
 		require.EqualValues(t, 8, source.snapshotCount.Load())

@@ -13,6 +13,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
@@ -233,9 +235,10 @@ func (r *testRange) serve(ctx context.Context, request *pb.SubscribeRequest, sen
 	owner, server := r.owner, &Server{
 		Scheduler: task.System, Log: r.log, Source: r, Trees: r.trees, Limits: r.limits,
 		GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot, MigratedEpochSum: r.migratedEpochSum,
+		GetOwnIDs: func() ownids.Set { return ownids.Empty.Unite(ownids.NewSet([]series.StreamID{movedStream.ID})) },
 	}
 	r.mutex.Unlock()
-	return server.Serve(ctx, request, func(response *pb.SubscribeResponse) error {
+	return server.Serve(security.WithCaller(ctx, security.GetCaller(ctx)), request, func(response *pb.SubscribeResponse) error {
 		if owner.Err() != nil {
 			return writebuffer.NewNotServedError(0)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -33,7 +34,7 @@ func TestHangingCatchUpsDelayNoLiveSubscriber(t *testing.T) {
 		hanging := &Server{Scheduler: task.System, Log: r.log, Source: hangingSource{r}, Trees: r.trees, Limits: r.limits,
 			GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot}
 		for range 2 * maxOpenSnapshots {
-			go hanging.Serve(t.Context(), oldRequest, func(*pb.SubscribeResponse) error { return nil }) //nolint:errcheck // It ends with the test.
+			go hanging.Serve(security.WithCaller(t.Context(), security.Caller{}), oldRequest, func(*pb.SubscribeResponse) error { return nil }) //nolint:errcheck // It ends with the test.
 		}
 		time.Sleep(time.Second)
 

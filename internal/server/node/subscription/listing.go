@@ -71,14 +71,19 @@ func (s *session) listRange(ctx context.Context, start rangeStart, state tree.Ra
 func (s *session) listDeletedStreams(
 	ctx context.Context, state tree.RangeState, since, requiredSince tree.Version, omitted []series.Stream,
 ) ([]series.Stream, error) {
-	deleted, err := s.Trees.ListDeletedStreams(ctx, state, since)
-	if err != nil || len(deleted) == 0 {
+	byID := indexStreams(omitted)
+	isCandidate := func(stream series.Stream) bool {
+		return byID[stream.ID] == nil && s.selection.prefixes.Contains(stream.Name)
+	}
+	deleted, err := s.Trees.SelectDeletedStreams(ctx, state, since,
+		func(stream series.Stream) bool { return isCandidate(stream) && s.selection.matchesName(stream) },
+		// The other names of its ID may be unknown.
+		func(stream series.Stream) bool {
+			return isCandidate(stream) && len(s.selection.ids) == 0 && stream.HasOwnID()
+		})
+	if err != nil {
 		return nil, err
 	}
-	byID := indexStreams(omitted)
-	deleted = slices.DeleteFunc(s.selection.omitHidden(deleted), func(stream series.Stream) bool {
-		return byID[stream.ID] != nil || !s.selection.mayHaveMatched(stream)
-	})
 	if len(deleted) == 0 || len(s.selection.ids) > 0 {
 		return deleted, nil
 	}

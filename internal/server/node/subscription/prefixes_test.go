@@ -1,19 +1,29 @@
 package subscription
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
 
+// movedStream derives an ID that the cluster's set of own IDs has.
+var movedStream = series.Named("own/a")
+
 func TestReusedIDRevealsNoHiddenPoint(t *testing.T) {
+	t.Run("OwnID", func(t *testing.T) { checkReusedID(t, uuid.New()) })
+	t.Run("DerivedID", func(t *testing.T) { checkReusedID(t, movedStream.ID) })
+}
+
+func checkReusedID(t *testing.T, id series.StreamID) {
 	const hiddenValue = 666
-	id := uuid.New()
-	own, hidden := series.Stream{ID: id, Name: "own/a"}, series.Stream{ID: id, Name: "hidden/a"}
+	own, hidden := series.Stream{ID: id, Name: movedStream.Name}, series.Stream{ID: id, Name: "hidden/a"}
 	// runWithMirror requires that the last connection has delivered expected. That one calls onFirstChange.
 	runWithMirror := func(name string, expected content, prepare func(*testRange, *testMirror) (onFirstChange func())) {
 		t.Run(name, func(t *testing.T) {
@@ -53,5 +63,47 @@ func TestReusedIDRevealsNoHiddenPoint(t *testing.T) {
 		r.write(own, 0, 100, 1)
 		r.forceCatchUps()
 		return func() { replaceStream(r, hidden, hiddenValue) }
+	})
+}
+
+func TestReusedIDHidesNoDeletion(t *testing.T) {
+	for _, id := range []series.StreamID{uuid.New(), movedStream.ID} {
+		moved, other := series.Stream{ID: id, Name: movedStream.Name}, series.Stream{ID: id, Name: "other/a"}
+		for _, streams := range [][2]series.Stream{{moved, other}, {other, moved}} {
+			prefix, _, _ := strings.Cut(streams[0].Name, "a")
+			for _, prefixes := range []security.Prefixes{nil, {prefix}} {
+				for flushMask := range 1 << 4 {
+					runWithRange(t, func(t *testing.T, r *testRange) {
+						m := r.newMirror(series.StreamFilter{Prefix: prefix})
+						m.caller.Prefixes = prefixes
+						for index, change := range []func(){
+							func() { r.write(streams[0], 0, 3, 1); m.receiveAll() }, func() { r.deleteStreamWithMark(streams[0]) },
+							func() { r.write(streams[1], 0, 3, 2) }, func() { r.deleteStreamWithMark(streams[1]) },
+						} {
+							if change(); flushMask>>index&1 != 0 {
+								r.beginFlush()()
+							}
+						}
+						r.forceCatchUps()
+						m.receiveAll()
+						require.Empty(t, m.content, "streams=%v prefixes=%v flushMask=%b", streams, prefixes, flushMask)
+					})
+				}
+			}
+		}
+	}
+}
+
+// A node that has not yet seen a transfer issues stamps with later times than the new owner's earlier writes.
+func TestCursorWithALaterTimeStillPrecedesTheWritesOfTheNextOwner(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		stream := series.Named("a")
+		stream.Tags = map[string]string{"key": "value"}
+		m := r.newMirror(series.StreamFilter{Tags: stream.Tags})
+		r.takeOver()
+		r.write(stream, 0, 3, 1)
+		m.onRequest = func(request *pb.SubscribeRequest) { request.Starts[0].After.Time += int64(time.Hour) }
+		m.receiveAll()
+		require.Equal(t, content{stream.Name: makeValues(0, 3, 1)}, m.content)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
@@ -16,6 +17,8 @@ type selection struct {
 	filter series.StreamFilter
 	// prefixes are those of the subscriber. Every list of streams passes omitHidden.
 	prefixes security.Prefixes
+	// getOwnIDs is that of the Server.
+	getOwnIDs func() ownids.Set
 }
 
 func parseSelection(request *pb.SubscribeRequest) (*selection, error) {
@@ -39,7 +42,11 @@ func (s *selection) omitHidden(streams []series.Stream) []series.Stream {
 
 // mayShareHiddenID reports whether a stream outside the prefixes can have the ID of stream before its creation, or after its deletion.
 func (s *selection) mayShareHiddenID(stream series.Stream) bool {
-	return len(s.prefixes) > 0 && stream.HasOwnID()
+	if len(s.prefixes) == 0 {
+		return false
+	}
+	ownIDs := s.getOwnIDs()
+	return stream.HasOwnID() || !ownIDs.IsComplete() || ownIDs.MayContain(stream.ID)
 }
 
 func (s *selection) matches(stream series.Stream) bool {
@@ -49,11 +56,10 @@ func (s *selection) matches(stream series.Stream) bool {
 	return s.filter.Matches(stream)
 }
 
-// mayHaveMatched takes a deleted stream. Its tags are unknown. Unless
-// its ID derives from its name, it may also have had other names.
-func (s *selection) mayHaveMatched(deleted series.Stream) bool {
+// matchesName takes a deleted stream, whose tags are unknown.
+func (s *selection) matchesName(deleted series.Stream) bool {
 	deleted.Tags = s.filter.Tags
-	return s.matches(deleted) || (len(s.ids) == 0 && deleted.HasOwnID())
+	return s.matches(deleted)
 }
 
 func (s *selection) dependsOnTags() bool { return len(s.ids) == 0 && len(s.filter.Tags) > 0 }

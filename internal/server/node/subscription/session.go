@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -31,6 +32,8 @@ type Server struct {
 	MigratedEpochSum uint64
 	// GetClosedSequence returns the end of a segment whose mutations have all been passed to Log.Append, or 0.
 	GetClosedSequence func() uint64
+	// GetOwnIDs returns the latest set of the cluster.
+	GetOwnIDs func() ownids.Set
 	// SaveRoot returns once no restore of the config store can give a range an earlier root than its present one.
 	SaveRoot func(ctx context.Context, rangeIndex uint32) error
 }
@@ -67,7 +70,11 @@ func (s *Server) Serve(ctx context.Context, request *pb.SubscribeRequest, send f
 	if err != nil {
 		return err
 	}
-	selection.prefixes = security.GetCaller(ctx).Prefixes
+	caller, err := security.RequireCaller(ctx)
+	if err != nil {
+		return err
+	}
+	selection.prefixes, selection.getOwnIDs = caller.Prefixes, s.GetOwnIDs
 	if err := s.Log.addSession(); err != nil {
 		return err
 	}

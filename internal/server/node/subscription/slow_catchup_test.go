@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -42,7 +43,7 @@ func TestCatchUpFillsItsPages(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		start, lastWriteAt := time.Now(), time.Time{}
-		_ = server.Serve(ctx, request, func(response *pb.SubscribeResponse) error { // It ends with ctx.
+		_ = server.Serve(security.WithCaller(ctx, security.Caller{}), request, func(response *pb.SubscribeResponse) error { // It ends with ctx.
 			if response.SizeVT() > pointCount/10 {
 				lastWriteAt = time.Now()
 			}
