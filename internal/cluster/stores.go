@@ -38,7 +38,7 @@ type Store struct {
 	// A joining store has all objects of the first CopiedRangeCount ranges. CopiedBytes were copied to it for those.
 	CopiedRangeCount uint32
 	CopiedBytes      uint64
-	// Reason explains why an absent store has left, or cannot join.
+	// Reason explains why an absent store has left or cannot join, or why a joining one cannot finish.
 	Reason string
 	// AwaitsCheckpoint is set from the end of a join until the next checkpoint. Until then, the head of the store can lack flushes whose records are freed.
 	AwaitsCheckpoint bool
@@ -143,10 +143,21 @@ func ExcludeStore(expected Store, reason string) Decision {
 		if !list.MayLeave(store.Name) {
 			return fmt.Errorf("object store %q is the last synchronized one", store.Name)
 		}
-		*store = Store{Name: store.Name, State: StoreAbsent, JoinNumber: store.JoinNumber}
-		store.Reason = strings.ToValidUTF8(fmt.Sprintf("%.*s", maxReasonLength, reason), "")
+		*store = Store{Name: store.Name, State: StoreAbsent, JoinNumber: store.JoinNumber, Reason: truncateReason(reason)}
 		return nil
 	})
+}
+
+// RecordStoreReason replaces the reason of a store, until its next change.
+func RecordStoreReason(expected Store, reason string) Decision {
+	return changeStore(expected, func(_ *StoreList, store *Store) error {
+		store.Reason = truncateReason(reason)
+		return nil
+	})
+}
+
+func truncateReason(reason string) string {
+	return strings.ToValidUTF8(fmt.Sprintf("%.*s", maxReasonLength, reason), "")
 }
 
 // BeginJoin makes an absent store joining. No flush that began earlier can then commit.

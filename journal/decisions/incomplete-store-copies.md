@@ -16,7 +16,7 @@ An object that lists the former locations was rejected for that reason.
 A node's attempts to confirm its store time out after at most 1 minute. A check inside one attempt would never finish on a large store, so it runs in the background.
 At 64 concurrent requests of 20 ms, 27 million objects take 2.3 hours (calculated). Running it before the node opens a journal was rejected: every node would repeat it, and no write would be accepted meanwhile.
 
-Neither check covers the objects of undo logs, and the restore omits the snapshots. `phasordb verify` reads those.
+At first, neither check covered undo logs or truncated objects, and the restore omitted the snapshots. [Both cover them now](../bugs/storage/moved-store-lacks-undo-data.md).
 
 ## What no server can tell apart
 

@@ -213,3 +213,7 @@ func (c *Cluster) describeUnsynchronizedStore() string {
 	}
 	return ""
 }
+
+func (p presenceCheck) CheckCopy(ctx context.Context, root, base []byte) error {
+	return tree.NewSerialPresenceCheck(p.scheduler, p.objects).CheckCopy(ctx, root, base)
+}

@@ -17,6 +17,9 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
+// SuspensionMarker names the object that suspends the garbage collector until an operator deletes it.
+const SuspensionMarker = "clusters/config-restored"
+
 // Chain appends to the checkpoints of one object store. It is safe for concurrent use, also with the Chains of other processes.
 type Chain struct {
 	scheduler task.Scheduler
@@ -55,6 +58,11 @@ func (c *Chain) checkStoreOnce(ctx context.Context) (err error) {
 // Save returns once the head of the chain is state or descends from it. It fails if the two
 // have diverged, or if a restore has begun a later generation, which may not have seen that head.
 func (c *Chain) Save(ctx context.Context, state *cluster.State) error {
+	return c.SaveIf(ctx, state, func([]Entry) error { return nil })
+}
+
+// SaveIf is Save, but first passes each result of List on which it acts to check, whose error ends it.
+func (c *Chain) SaveIf(ctx context.Context, state *cluster.State, check func([]Entry) error) error {
 	if state.IsPartial {
 		return fmt.Errorf("save a checkpoint: the state of revision %d lacks the roots of other nodes", state.Revision)
 	}
@@ -62,7 +70,7 @@ func (c *Chain) Save(ctx context.Context, state *cluster.State) error {
 		return ctx.Err()
 	}
 	defer c.saving.Release()
-	if err := c.appendUntilIncluded(ctx, state); err != nil {
+	if err := c.appendUntilIncluded(ctx, state, check); err != nil {
 		return fmt.Errorf("save a checkpoint: %w", err)
 	}
 	return nil
@@ -70,14 +78,18 @@ func (c *Chain) Save(ctx context.Context, state *cluster.State) error {
 
 // appendUntilIncluded lists again after each put. That also succeeds for a link that was pruned while its writer
 // paused, so only a listing without a higher number shows that a link belongs to the chain.
-func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State) error {
+func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State, check func([]Entry) error) error {
 	var missingName string
 	for {
 		entries, copies, err := listObjects(ctx, c.objects)
 		if err := cmp.Or(err, checkFence(entries, state)); err != nil {
 			return err
 		}
-		head, isFound := FindNewest(slices.DeleteFunc(attachCopies(entries, copies), func(entry Entry) bool { return !entry.IsInGeneration(state) }))
+		listed := attachCopies(entries, copies)
+		if err := check(listed); err != nil {
+			return err
+		}
+		head, isFound := FindHead(listed, state)
 		next := state
 		if isFound {
 			saved, err := c.readHead(ctx, head)
@@ -88,7 +100,7 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State) e
 				continue
 			case (isMissing || errors.Is(err, ErrDamaged)) && (head.LinkNumber == 0 || head.Version.Revision <= state.Revision):
 				slog.Warn("replacing a checkpoint without comparing it", "error", err)
-				saved, err = state, nil
+				saved, err = state, c.suspendCollection(ctx, head, state)
 			}
 			if err == nil {
 				next, err = selectDescendant(saved, state)
@@ -97,7 +109,7 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State) e
 				return fmt.Errorf("compare with object %q: %w", head.Name, err)
 			}
 			if next == c.knownState && head.Name == c.knownName {
-				if err := deleteObsolete(ctx, c.objects, slices.Concat(entries, copies), head); err != nil && ctx.Err() == nil {
+				if err := deleteObsolete(ctx, c.objects, slices.Concat(entries, copies), head, next); err != nil && ctx.Err() == nil {
 					slog.Warn("cannot delete the older checkpoints", "error", err)
 				}
 				return nil
@@ -110,6 +122,16 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State) e
 			return err
 		}
 	}
+}
+
+// suspendCollection precedes the replacement of an unreadable head. A link after the checkpointed revision of state can be from
+// a history that a rollback of etcd has lost, and whose released flushes would then look like garbage.
+func (c *Chain) suspendCollection(ctx context.Context, head Entry, state *cluster.State) error {
+	hasRevision := len(head.copies) > 0
+	if head.LinkNumber == 0 || (hasRevision && head.Version.Revision <= state.Checkpointed.Revision) {
+		return nil
+	}
+	return c.objects.Put(ctx, SuspensionMarker, []byte{1})
 }
 
 // readHead sets knownState only from the link itself. A state from its copies may never have been in the chain, so it needs a new link.

@@ -191,3 +191,47 @@ func TestRollbackOfAFlushWithoutACheckpoint(t *testing.T) {
 	require.NoError(t, saveOnce(t, objects, rolledBack)) // So the collector may delete the objects of the flush.
 	require.Nil(t, new(cluster.ReleaseTracker).Advance(flushed))
 }
+
+func newVersion6State(revision int64) *cluster.State {
+	state := newWrittenState(1, revision)
+	state.FormatVersion = cluster.FormatVersion6
+	return state
+}
+
+func TestLinkInTransitIsDetachedInARevertedStore(t *testing.T) {
+	objects, reverted := memory.New(), memory.New()
+	require.NoError(t, saveOnce(t, reverted, newVersion6State(10)))
+	isDetached := func(objects objectstore.Store) bool {
+		entries, err := List(t.Context(), objects)
+		require.NoError(t, err)
+		head, _ := FindNewest(entries)
+		return head.IsDetached(newVersion6State(1))
+	}
+	for _, revision := range []int64{10, 20, 30} {
+		require.NoError(t, saveOnce(t, objects, newVersion6State(revision)))
+		require.False(t, isDetached(objects))
+	}
+	names := listNames(t, objects)
+	require.Len(t, names, 3, "the head, its copy, and the copy of its predecessor")
+	for _, name := range names[1:] {
+		data, _ := objectstore.ReadWhole(t.Context(), objects, name)
+		require.NoError(t, reverted.Put(t.Context(), name, data))
+	}
+	require.True(t, isDetached(reverted))
+}
+
+func TestReplacementOfAnUnreadableHeadSuspendsCollectionUnlessThatPrecedesTheCheckpointedRevision(t *testing.T) {
+	for checkpointedRevision, expected := range map[int64]bool{9: true, 10: false} {
+		objects := memory.New()
+		require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
+		for _, name := range listNames(t, objects) {
+			require.NoError(t, objects.Put(t.Context(), name, []byte("damaged")))
+		}
+		next := newWrittenState(2, 20)
+		next.Checkpointed.Revision = checkpointedRevision
+		require.NoError(t, saveOnce(t, objects, next))
+		actual, err := objectstore.HasObject(t.Context(), objects, SuspensionMarker)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "checkpointedRevision=%d", checkpointedRevision)
+	}
+}

@@ -36,6 +36,8 @@ type Entry struct {
 	Version *cluster.State
 	// LinkNumber is zero outside a chain: before format version 5, and in a data backup.
 	LinkNumber uint64
+	// lacksPredecessor is set for a link after the first, if no object has the previous number. hasOlderLink is set if one has any lower number.
+	lacksPredecessor, hasOlderLink bool
 	// copies has the second copy of the link, and those of the writers that competed for it.
 	copies []objectstore.ObjectInfo
 }
@@ -46,6 +48,22 @@ func (e Entry) IsFence() bool { return e.Version.Revision == 0 }
 // IsInGeneration reports whether the object has the cluster and the generation of state.
 func (e Entry) IsInGeneration(state *cluster.State) bool {
 	return e.Version.ClusterID == state.ClusterID && e.Version.Generation == state.Generation
+}
+
+func (e Entry) follows(other Entry) bool {
+	return other.LinkNumber > 0 && other.LinkNumber+1 == e.LinkNumber && other.IsInGeneration(e.Version)
+}
+
+// MayBeDetached reports whether IsDetached can be true, which needs no read.
+func (e Entry) MayBeDetached() bool { return e.lacksPredecessor }
+
+// HasOlderLink reports whether the store has an earlier checkpoint of the generation. Without one, the predecessor of a detached head may only be lost.
+func (e Entry) HasOlderLink() bool { return e.hasOlderLink }
+
+// IsDetached reports whether a head, whose content is saved, has arrived in a store that was emptied or reverted after its writer's listing.
+// The writers before format version 6 leave no object of the previous link.
+func (e Entry) IsDetached(saved *cluster.State) bool {
+	return e.lacksPredecessor && saved.Permits(cluster.FormatVersion6)
 }
 
 func formatName(state *cluster.State) string {
@@ -107,6 +125,13 @@ func attachCopies(entries, copies []Entry) []Entry {
 			link.Version = copied.Version
 		}
 	}
+	all := slices.Concat(listed, copies)
+	for index, entry := range entries {
+		entries[index].lacksPredecessor = entry.LinkNumber > 1 && !slices.ContainsFunc(all, entry.follows)
+		entries[index].hasOlderLink = slices.ContainsFunc(all, func(other Entry) bool {
+			return other.LinkNumber < entry.LinkNumber && !other.IsFence() && other.IsInGeneration(entry.Version)
+		})
+	}
 	return entries
 }
 
@@ -166,6 +191,11 @@ func FindNewest(entries []Entry) (newest Entry, isFound bool) {
 	return newest, isFound
 }
 
+// FindHead is FindNewest for the generation of state.
+func FindHead(entries []Entry, state *cluster.State) (head Entry, isFound bool) {
+	return FindNewest(slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !entry.IsInGeneration(state) }))
+}
+
 func compareEntries(a, b Entry) int {
 	return cmp.Or(cmp.Compare(a.Version.Generation, b.Version.Generation), cmp.Compare(a.LinkNumber, b.LinkNumber),
 		cmp.Compare(a.Version.Revision, b.Version.Revision))
@@ -211,7 +241,7 @@ func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) 
 	if err := cmp.Or(err, checkFence(entries, state)); err != nil {
 		return err
 	}
-	return deleteObsolete(ctx, objects, entries, Entry{Version: state})
+	return deleteObsolete(ctx, objects, entries, Entry{Version: state}, state)
 }
 
 // checkFence fails if entries show a later generation than that of state.
@@ -229,13 +259,21 @@ func checkFence(entries []Entry, state *cluster.State) error {
 	return nil
 }
 
-// deleteObsolete deletes the entries of the generation of head that precede it. It keeps those
-// of earlier generations, which may be the only record of data that a restore left out.
-func deleteObsolete(ctx context.Context, objects objectstore.Store, entries []Entry, head Entry) error {
+// deleteObsolete deletes the entries of the generation of head, whose content is saved, that precede it. It keeps those
+// of earlier generations, which may be the only record of data that a restore left out. For IsDetached, it keeps
+// one object of the previous link, which is a copy if that has any.
+func deleteObsolete(ctx context.Context, objects objectstore.Store, entries []Entry, head Entry, saved *cluster.State) error {
 	var obsolete []string
+	var kept Entry
+	for _, entry := range entries {
+		// No writer deletes the highest name that it has listed, so one remains.
+		if head.follows(entry) && entry.Name > kept.Name && saved.Permits(cluster.FormatVersion6) {
+			kept = entry
+		}
+	}
 	for _, entry := range entries {
 		isPartOfHead := head.LinkNumber > 0 && entry.LinkNumber == head.LinkNumber
-		if entry.IsInGeneration(head.Version) && compareEntries(entry, head) < 0 && !isPartOfHead {
+		if entry.IsInGeneration(head.Version) && compareEntries(entry, head) < 0 && !isPartOfHead && entry.Name != kept.Name {
 			obsolete = append(obsolete, entry.Name)
 		}
 	}

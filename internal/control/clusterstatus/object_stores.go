@@ -47,6 +47,11 @@ func (o *observation) diagnoseObjectStores(problems *problemList) {
 				"Repair the store, or the nodes' access to it. It then catches up by itself. To give it up, remove it from every node's --object-store.",
 				"the object store of %s receives no flushes, so only %s has them: %s", store.Name, complete, store.Reason)
 		case cluster.StoreJoining:
+			if store.Reason != "" {
+				problems.add(critical, "object_store_join_blocked",
+					"Keep both stores. Bring back the missing objects, or run `phasordb verify` and follow its advice. The join then finishes by itself.",
+					"the object store of %s cannot become synchronized: %s", store.Name, store.Reason)
+			}
 			problems.add(warning, "object_store_joining", "None, unless the progress stops: then read the log of the node with the oldest journal.",
 				"the object store of %s is catching up, so only %s has all flushes: %s", store.Name, complete,
 				describeCopy(int(store.CopiedRangeCount), len(o.state.Ranges), store.CopiedBytes))

@@ -184,10 +184,8 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 	} else if err != nil {
 		return false, err
 	}
-	if c.config.BeforeDelete != nil {
-		if err := c.config.BeforeDelete(ctx, v.state); err != nil {
-			return false, err
-		}
+	if err := c.saveState(ctx, v.state); err != nil {
+		return false, err
 	}
 	if err := c.loadHints(ctx, v); err != nil {
 		return false, err
@@ -218,7 +216,7 @@ func (c *Collector) ReadSavedState(ctx context.Context) (state *cluster.State, _
 	if err != nil {
 		return nil, err
 	}
-	return state, c.config.BeforeDelete(ctx, state)
+	return state, c.saveState(ctx, state)
 }
 
 func (c *Collector) deleteUnreachable(ctx context.Context, findings []finding) error {

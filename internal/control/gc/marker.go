@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -17,11 +19,12 @@ import (
 const (
 	markerPrefix     = "clusters/"
 	markerVersion    = 1
+	markerBytes      = 1 + 8 + wire.ChecksumBytes
 	markerNameLength = len(markerPrefix) + 16
 	// generationMarkerNameLength includes a hyphen and the generation.
 	generationMarkerNameLength = markerNameLength + 17
 	// restoredMarker belongs to no cluster, so it suspends collection until it is deleted.
-	restoredMarker = markerPrefix + "config-restored"
+	restoredMarker = checkpoint.SuspensionMarker
 )
 
 // ErrSuspended means that the config store may not know every root in the
@@ -91,15 +94,35 @@ func (c *Collector) claimStore(ctx context.Context, readState func(context.Conte
 		}
 	}
 	if foreignName != "" {
-		return fmt.Errorf("%w: object %q shows that the store holds data that this config store does not know; delete that object to give the data up", ErrSuspended, foreignName)
+		return newSuspensionError(foreignName)
 	}
 	return nil
 }
 
+func newSuspensionError(name string) error {
+	return fmt.Errorf("%w: object %q shows that the store holds data that this config store does not know; delete that object to give the data up", ErrSuspended, name)
+}
+
+// saveState passes state to Config.BeforeDelete. The checkpoint that this saves or finds can have suspended the collection.
+func (c *Collector) saveState(ctx context.Context, state *cluster.State) error {
+	if c.config.BeforeDelete == nil {
+		return nil
+	}
+	if err := c.config.BeforeDelete(ctx, state); err != nil {
+		return err
+	}
+	infos, err := objectstore.ListAll(ctx, c.objects, restoredMarker) // Unlike a read, it passes over a store that leaves.
+	if slices.ContainsFunc(infos, func(info objectstore.ObjectInfo) bool { return info.Name == restoredMarker }) {
+		return newSuspensionError(restoredMarker)
+	}
+	return err
+}
+
 // readMarker returns the revision of a marker.
 func (c *Collector) readMarker(ctx context.Context, info objectstore.ObjectInfo) (uint64, error) {
-	data, err := c.objects.ReadAt(ctx, info.Name, 0, int(info.Size))
-	if err != nil {
+	// Of several object stores, one with an intact copy answers. The listed size can be that of a damaged one.
+	data, err := c.objects.ReadAt(objectstore.WithCheck(ctx, wire.HasChecksum), info.Name, 0, markerBytes)
+	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
 		return 0, err
 	}
 	decoder := wire.NewCheckedDecoder(data, markerVersion)

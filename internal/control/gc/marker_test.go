@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 )
 
@@ -34,6 +36,29 @@ func TestMarkerOfVersion1SuspendsCollectionOnlyForAnOlderConfigStore(t *testing.
 			t.Errorf("revision=%d: claimStore returned %v, expected %v", revision, actual, expected)
 		}
 	}
+}
+
+func (f fixedCluster) Watch() (*cluster.State, <-chan struct{}) { return f.state, nil }
+
+func TestDamagedMarkerIsReplacedFromAnotherStore(t *testing.T) {
+	for _, damaged := range []string{"", "short", "thirteen byte"} {
+		near, source := memory.New(), fixedCluster{state: cluster.NewState(7, 1)}
+		source.state.Revision, source.state.Stores.Stores = 30, []cluster.Store{{Name: "far"}, {Name: "near"}}
+		objects := storeset.New(task.System, source, "near", storeset.Config{Name: "far", Objects: memory.New()}, storeset.Config{Name: "near", Objects: near})
+		collector := New(Dependencies{Cluster: source, Objects: objects}, Config{})
+		require.NoError(t, collector.claimStore(t.Context(), source.ReadState))
+		require.NoError(t, near.Put(t.Context(), formatMarkerName(7), []byte(damaged)))
+		source.state.Revision++
+		require.NoError(t, collector.claimStore(t.Context(), source.ReadState))
+		require.NoError(t, New(Dependencies{Cluster: source, Objects: near}, Config{}).claimStore(t.Context(), source.ReadState))
+	}
+}
+
+func TestCheckpointThatSuspendsCollectionPermitsNoDeletion(t *testing.T) {
+	objects, source := memory.New(), fixedCluster{state: cluster.NewState(7, 1)}
+	suspend := func(ctx context.Context, _ *cluster.State) error { return objects.Put(ctx, restoredMarker, []byte{1}) }
+	_, err := New(Dependencies{Cluster: source, Objects: objects}, Config{BeforeDelete: suspend}).ReadSavedState(t.Context())
+	require.ErrorIs(t, err, ErrSuspended)
 }
 
 func TestMarkerRevisionsAreComparedOnlyWithinAGeneration(t *testing.T) {

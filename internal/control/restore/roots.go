@@ -28,7 +28,7 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	err = r.scheduler.ForEach(ctx, len(base.Ranges), maxConcurrentRanges, func(ctx context.Context, index int) error {
 		fallback := stored.Ranges[index]
 		if isMoved {
-			if err := presence.CheckChanges(ctx, fallback.Root, nil); series.HasCode(err, series.CodeDataLoss) {
+			if err := presence.CheckCopy(ctx, fallback.Root, nil); series.HasCode(err, series.CodeDataLoss) {
 				incompleteCount.Add(1)
 			} else if err != nil {
 				return err
@@ -50,6 +50,13 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	if err != nil {
 		return nil, nil, err
 	}
+	if isMoved {
+		if err := r.checkMovedSnapshots(ctx, presence, verified); series.HasCode(err, series.CodeDataLoss) {
+			risks = append(risks, fmt.Sprintf("no node has used this --object-store, and it lacks objects of a snapshot, as an incomplete copy does: %v", err))
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
 	if count := revertedCount.Load(); count > 0 && !r.canReplayFlushes(base, stored) {
 		risks = append(risks, fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
 			count, stored.Generation, stored.Revision))
@@ -61,6 +68,15 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 		risks = append(risks, fmt.Sprintf("no node has used this --object-store, and it lacks objects of %d ranges, as an incomplete copy does", count))
 	}
 	return verified, risks, nil
+}
+
+// checkMovedSnapshots stands in for the check of the first node, which omits a location that a restore has recorded.
+func (r *restorer) checkMovedSnapshots(ctx context.Context, presence storeidentity.PresenceCheck, state *cluster.State) error {
+	return storeidentity.CheckSnapshots(ctx, r.objects, state, func(roots [][]byte) error {
+		return r.scheduler.ForEach(ctx, len(roots), maxConcurrentRanges, func(ctx context.Context, index int) error {
+			return presence.CheckCopy(ctx, roots[index], state.Ranges[index].Root)
+		})
+	})
 }
 
 // isStoreMoved is false for a data backup, which has no replicas, and at format version 4, whose nodes may have recorded no location in the store.

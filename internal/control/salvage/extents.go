@@ -92,15 +92,17 @@ func (l *lostStreams) findExtents(ctx context.Context, storage Storage, rangeInd
 			return nil
 		})
 	}
-	for info, err := range storage.Objects.List(ctx, "") {
-		if err == nil && len(names) == indexBatchSize {
-			err = readIndexes()
-		}
-		if err != nil {
-			return err
-		}
-		if flushObjectPattern.MatchString(info.Name) {
-			names = append(names, info.Name)
+	for firstByte := range 256 { // The empty prefix lists only one of several stores.
+		for info, err := range storage.Objects.List(ctx, fmt.Sprintf("%02x", firstByte)) {
+			if err == nil && len(names) == indexBatchSize {
+				err = readIndexes()
+			}
+			if err != nil {
+				return err
+			}
+			if flushObjectPattern.MatchString(info.Name) {
+				names = append(names, info.Name)
+			}
 		}
 	}
 	return readIndexes()

@@ -2,9 +2,11 @@ package salvage
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -107,12 +109,22 @@ func (r *testRange) damageBlobs(blobs ...treeformat.Pointer) {
 	}
 }
 
+// unionStore lists as several stores do, of which the nearest is empty.
+type unionStore struct{ objectstore.Store }
+
+func (s unionStore) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+	if prefix == "" {
+		return memory.New().List(ctx, prefix)
+	}
+	return s.Store.List(ctx, prefix)
+}
+
 // savePoints returns the values that an import of each directory would store, by "DIRECTORY:STREAM" and time.
 func (r *testRange) savePoints() map[string]map[string]string {
 	verified := new(tree.Verification)
 	require.NoError(r, r.trees.VerifyRange(r.Context(), 7, r.root, verified))
 	require.NotEmpty(r, verified.Damages)
-	result, err := SavePoints(r.Context(), Storage{task.System, r.objects, r.trees.VisitObjectIndexes, table.EncodeParquet}, 7, verified)
+	result, err := SavePoints(r.Context(), Storage{task.System, unionStore{r.objects}, r.trees.VisitObjectIndexes, table.EncodeParquet}, 7, verified)
 	require.NoError(r, err)
 	streams, files := map[string]map[string]string{}, r.readObjects("salvage/")
 	for _, name := range slices.Sorted(maps.Keys(files)) {

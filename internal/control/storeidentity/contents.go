@@ -45,6 +45,7 @@ type ConfigStore interface {
 type PresenceCheck interface {
 	CheckRoot(ctx context.Context, root []byte) error
 	CheckChanges(ctx context.Context, root, base []byte) error
+	CheckCopy(ctx context.Context, root, base []byte) error
 }
 
 // Dependencies gives the checks access to the cluster and to the object store under test.

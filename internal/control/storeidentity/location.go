@@ -15,11 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const (
-	locationRecordingTimeout = 10 * time.Second
-	// locationPrefix and a digest name an object whose content has no meaning.
-	locationPrefix = "location-"
-)
+const locationRecordingTimeout = 10 * time.Second
 
 // LocationRegistry is the part of *configstore.Store that holds results of DigestLocation.
 type LocationRegistry interface {
@@ -100,17 +96,17 @@ func RecordLocation(ctx context.Context, locations LocationRegistry, member *sto
 	if isUsed, err := IsUsedLocation(ctx, member, member.LocationDigest); isUsed || err != nil {
 		return err
 	}
-	if err := member.Put(ctx, locationPrefix+member.LocationDigest, []byte{0}); err != nil || len(previousLocations) == 0 {
+	if err := member.Put(ctx, storeset.LocationPrefix+member.LocationDigest, []byte{0}); err != nil || len(previousLocations) == 0 {
 		return err
 	}
 	var obsolete []string
 	for _, digest := range previousLocations {
-		obsolete = append(obsolete, locationPrefix+digest)
+		obsolete = append(obsolete, storeset.LocationPrefix+digest)
 	}
 	return member.Delete(ctx, obsolete)
 }
 
 // IsUsedLocation reports whether a node has confirmed objects at the location digest. Unlike the registry, that survives the loss of etcd.
 func IsUsedLocation(ctx context.Context, objects objectstore.Store, digest string) (bool, error) {
-	return objectstore.HasObject(ctx, objects, locationPrefix+digest)
+	return objectstore.HasObject(ctx, objects, storeset.LocationPrefix+digest)
 }

@@ -56,13 +56,18 @@ func (m *moveCheck) checkAllRoots(ctx context.Context) error {
 	if err := m.checkRoots(ctx, presence, roots, make([][]byte, len(roots))); err != nil {
 		return err
 	}
+	return CheckSnapshots(ctx, m.objects, state, func(snapshotRoots [][]byte) error { return m.checkRoots(ctx, presence, snapshotRoots, roots) })
+}
+
+// CheckSnapshots passes the roots of each snapshot that a copy of the object store must have to checkRoots.
+func CheckSnapshots(ctx context.Context, objects objectstore.Store, state *cluster.State, checkRoots func([][]byte) error) error {
 	for _, record := range state.ListSnapshots() {
 		if !record.IsComplete() || series.IsBackupSnapshotName(record.Name) {
 			continue
 		}
-		snapshotRoots, err := snapshot.ReadManifest(ctx, m.objects, record.ID)
+		snapshotRoots, err := snapshot.ReadManifest(ctx, objects, record.ID)
 		if err == nil {
-			err = m.checkRoots(ctx, presence, snapshotRoots, roots)
+			err = checkRoots(snapshotRoots)
 		}
 		if err != nil {
 			return fmt.Errorf("check snapshot %q: %w", record.Name, err)
@@ -80,7 +85,7 @@ func (m *moveCheck) checkRoots(ctx context.Context, presence PresenceCheck, root
 		if _, isChecked := m.checkedRoots.Load(string(roots[index])); isChecked {
 			return nil
 		}
-		if err := presence.CheckChanges(ctx, roots[index], bases[index]); err != nil {
+		if err := presence.CheckCopy(ctx, roots[index], bases[index]); err != nil {
 			return fmt.Errorf("check range %d: %w", index, err)
 		}
 		m.checkedRoots.Store(string(roots[index]), true)

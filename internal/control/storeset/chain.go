@@ -59,16 +59,15 @@ func (s *Set) SaveCheckpoint(ctx context.Context, state *cluster.State) error {
 }
 
 func (s *Set) appendToSynchronized(ctx context.Context, state *cluster.State) error {
-	stores := s.GetList(state).Select(cluster.StoreSynchronized)
-	for _, store := range stores {
+	list := s.GetList(state)
+	for _, store := range list.Select(cluster.StoreSynchronized) {
 		err := s.Call(ctx, store, func(ctx context.Context, member *Member) error {
-			// A new link would make an emptied or reverted store look complete.
-			if len(stores) > 1 {
-				if err := member.CheckHead(ctx, state, ComputeRequiredRevision(state)); err != nil {
-					return err
-				}
+			// A new link would make an emptied or reverted store look complete, and would release flushes that it lacks.
+			expected := makeExpectation(state, store, !list.MayLeave(store.Name))
+			if err := member.checkMembership(ctx, expected); err != nil {
+				return err
 			}
-			return member.Chain.Save(ctx, state)
+			return member.Chain.SaveIf(ctx, state, func(entries []checkpoint.Entry) error { return member.checkEntries(ctx, expected, entries) })
 		})
 		if err != nil {
 			return err
@@ -82,14 +81,6 @@ func (s *Set) recordSavedState(state *cluster.State) {
 	for previous := s.saved.Load(); previous == nil || previous.revision < next.revision; previous = s.saved.Load() {
 		s.saved.CompareAndSwap(previous, next)
 	}
-}
-
-// ComputeRequiredRevision returns a revision that the head of each synchronized store has reached. It is 0 for a partial state.
-func ComputeRequiredRevision(state *cluster.State) int64 {
-	if state.Checkpointed.Revision < state.Stores.Revision {
-		return 0 // A store can have joined since.
-	}
-	return state.Checkpointed.Revision
 }
 
 // isInChain reports whether the object or the prefix name belongs to a chain, whose links have other numbers in each store.

@@ -48,8 +48,15 @@ func (s *Set) listUnion(ctx context.Context, prefix string) (union []objectstore
 		listing, _ := listings.Load(member)
 		return listing.([]objectstore.ObjectInfo), nil
 	}
-	stores := s.SelectStores(cluster.StoreSynchronized)
-	if err := s.CallEach(ctx, stores, list); err != nil {
+	stores := s.selectReadable(ctx, prefix)
+	if usesAllStores(ctx) { // One that leaves is not passed over.
+		err = s.scheduler.ForEach(ctx, len(stores), len(stores), func(ctx context.Context, index int) error {
+			return performRequest(ctx, stores[index].Name, s.FindMember(stores[index].Name), list)
+		})
+	} else {
+		err = s.CallEach(ctx, stores, list)
+	}
+	if err != nil {
 		return nil, err
 	}
 	indexByName := map[string]int{}

@@ -5,25 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const (
-	// failureLifetime is the time for which a failed upload counts against a store, which can accept probes and refuse trees.
-	failureLifetime  = 30 * time.Second
-	membershipPrefix = "memberships/"
-)
-
-// ErrOutdated means that a store lacks a checkpoint that it has received, as when it was emptied, reverted or unmounted.
-var ErrOutdated = errors.New("it lacks the last checkpoint")
+// failureLifetime is the time for which a failed upload counts against a store, which can accept probes and refuse trees.
+const failureLifetime = 30 * time.Second
 
 // ErrUnreadable means that a store fails to read one object while it answers other requests, as one can that has lost power without fsync.
 // It justifies a repair from another store. Unlike damage, it never shows that data is lost.
@@ -70,52 +62,6 @@ func newMember(scheduler task.Scheduler, config Config) *Member {
 
 // TakeSuspicion reports whether a call has failed or was slow since the previous TakeSuspicion.
 func (m *Member) TakeSuspicion() bool { return m.isSuspected.Swap(false) }
-
-// GetMissingRevision returns the last minRevision with which CheckHead has failed, or 0.
-func (m *Member) GetMissingRevision() int64 { return m.missingRevision.Load() }
-
-// CheckHead returns ErrOutdated unless the store has a checkpoint of the generation of state, with at least minRevision.
-func (m *Member) CheckHead(ctx context.Context, state *cluster.State, minRevision int64) error {
-	entries, err := checkpoint.List(ctx, m)
-	isCurrent := func(entry checkpoint.Entry) bool {
-		return entry.IsInGeneration(state) && entry.Version.Revision >= max(minRevision, 1)
-	}
-	isIntact := slices.ContainsFunc(entries, isCurrent)
-	// A checkpoint that was in transit can have given an emptied store a head.
-	if store, isListed := state.Stores.FindStore(m.Name); isListed && isIntact && err == nil {
-		isIntact, err = m.HasMembership(ctx, state, store.JoinNumber)
-	}
-	if err != nil || isIntact {
-		return err
-	}
-	m.missingRevision.Store(minRevision)
-	return storeFailure{m.Name, ErrOutdated}
-}
-
-func formatMembershipName(state *cluster.State, joinNumber uint64) string {
-	return fmt.Sprintf("%s%016x-%016x", membershipPrefix, state.Generation, joinNumber)
-}
-
-// BeginMembership stores the object by which HasMembership shows that the store was neither emptied since, nor reverted to an earlier time.
-func (m *Member) BeginMembership(ctx context.Context, state *cluster.State, joinNumber uint64) error {
-	return m.Put(ctx, formatMembershipName(state, joinNumber), []byte{0})
-}
-
-// HasMembership reports whether the store has the object of BeginMembership.
-func (m *Member) HasMembership(ctx context.Context, state *cluster.State, joinNumber uint64) (bool, error) {
-	return objectstore.HasObject(ctx, m, formatMembershipName(state, joinNumber))
-}
-
-// DeleteEarlierMemberships deletes the objects of BeginMembership for the earlier generations and join numbers.
-func (m *Member) DeleteEarlierMemberships(ctx context.Context, state *cluster.State, joinNumber uint64) error {
-	infos, err := objectstore.ListAll(ctx, m, membershipPrefix)
-	for _, info := range infos {
-		if info.Name < formatMembershipName(state, joinNumber) {
-			err = errors.Join(err, m.Delete(ctx, []string{info.Name}))
-		}
-	}
-	return err
-}
 
 // GetUploadFailure returns the error of an upload that has failed recently, or nil.
 func (m *Member) GetUploadFailure() error {

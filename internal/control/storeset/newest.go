@@ -18,14 +18,14 @@ import (
 const headReadTimeout = 15 * time.Second
 
 // SelectNewest returns the store whose head descends from those of the others, for a restore. It omits a store whose head
-// is unreadable: if that was newer, the replicas have freed by it, and the restore reports the loss.
+// is unreadable: if that was newer, the replicas have freed by it, and the restore reports the loss. It also omits one that was emptied or reverted before it received its head.
 func SelectNewest(ctx context.Context, scheduler task.Scheduler, stores []Config) (newest Config, failure error) {
 	if len(stores) == 1 {
 		return stores[0], nil
 	}
 	var newestHead *cluster.State
 	for _, store := range stores {
-		head, err := readHead(ctx, scheduler, store)
+		head, err := readTrustedHead(ctx, scheduler, store)
 		if err != nil {
 			slog.Warn("omitting an object store", "store", store.Name, "error", err)
 			failure = errors.Join(failure, storeFailure{store.Name, err})
@@ -49,18 +49,30 @@ func SelectNewest(ctx context.Context, scheduler task.Scheduler, stores []Config
 	return newest, nil
 }
 
-func readHead(ctx context.Context, scheduler task.Scheduler, store Config) (*cluster.State, error) {
+func readTrustedHead(ctx context.Context, scheduler task.Scheduler, store Config) (*cluster.State, error) {
 	ctx, cancel := scheduler.WithTimeout(ctx, headReadTimeout)
 	defer cancel()
+	member := newMember(scheduler, store)
+	head, entry, err := readHead(ctx, store.Objects)
+	if err != nil {
+		return nil, err
+	}
+	if isEmptied, err := member.wasEmptiedBefore(ctx, head); err != nil || (!isEmptied && !entry.IsDetached(head)) {
+		return head, err
+	}
+	return nil, errors.New("it was emptied or reverted before it received its last checkpoint, so it lacks objects; to restore from it anyway, pass it alone")
+}
+
+func readHead(ctx context.Context, objects objectstore.Store) (*cluster.State, checkpoint.Entry, error) {
 	for {
-		entries, err := checkpoint.List(ctx, store.Objects)
+		entries, err := checkpoint.List(ctx, objects)
 		newest, isFound := checkpoint.FindNewest(entries)
 		if !isFound {
-			return nil, cmp.Or(err, errors.New("it has no checkpoint"))
+			return nil, newest, cmp.Or(err, errors.New("it has no checkpoint"))
 		}
 		// A running cluster can replace it.
-		if head, err := checkpoint.Read(ctx, store.Objects, newest); !errors.Is(err, objectstore.ErrNotFound) {
-			return head, err
+		if head, err := checkpoint.Read(ctx, objects, newest); !errors.Is(err, objectstore.ErrNotFound) {
+			return head, newest, err
 		}
 	}
 }

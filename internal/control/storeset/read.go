@@ -50,7 +50,7 @@ func (s *Set) readObject(ctx context.Context, r *read) ([]byte, error) {
 	if only := s.findOnlyMember(); only != nil {
 		return only.ReadAt(ctx, r.name, r.offset, r.length)
 	}
-	stores := s.SelectStores(cluster.StoreSynchronized)
+	stores := s.selectReadable(ctx, r.name)
 	if isInChain(r.name) {
 		stores = stores[len(stores)-1:] // As in callLastInChain.
 	}
@@ -63,7 +63,7 @@ func (s *Set) readObject(ctx context.Context, r *read) ([]byte, error) {
 	if source != nil && source == members[0] {
 		return data, nil
 	}
-	isRepairable := !r.isForCollector && immutablePattern.MatchString(r.name)
+	isRepairable := !r.isForCollector && !usesAllStores(ctx) && immutablePattern.MatchString(r.name)
 	if source == nil && isRepairable && ctx.Err() == nil {
 		source, data = s.readUnsynchronized(ctx, r)
 	}

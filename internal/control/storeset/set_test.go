@@ -160,7 +160,7 @@ func (f *fixture) getContent(store *faultyStore, name string) string {
 }
 
 func (f *fixture) readHead(store *faultyStore) *cluster.State {
-	head, err := readHead(f.t.Context(), task.System, Config{Objects: store.Store})
+	head, _, err := readHead(f.t.Context(), store.Store)
 	require.NoError(f.t, err)
 	return head
 }

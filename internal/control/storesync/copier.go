@@ -4,24 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
-	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
@@ -31,14 +28,7 @@ const (
 	rangesPerBatch    = 32
 	maxRangesPerBatch = 1024
 	// maxConcurrentWalks hides the round trips to a distant store. Each walk has rangesPerBatch ranges.
-	maxConcurrentWalks = 8
-	// maxConcurrentCopies bounds the memory, because an object has up to 24 MiB.
-	maxConcurrentCopies   = 8
-	maxConcurrentRequests = 32
-	// requestCostBytes is what an object counts toward the rate, in addition to the bytes that are copied.
-	requestCostBytes = 64 << 10
-	// maxRememberedObjects bounds the names that later ranges need not look up again.
-	maxRememberedObjects = 1 << 19
+	maxConcurrentWalks   = 8
 	progressInterval     = 2 * time.Second
 	snapshotPollInterval = 500 * time.Millisecond
 )
@@ -49,40 +39,30 @@ var (
 	mutablePrefixes   = []string{"clusters/", "expiry-clock", "registered-nodes", "unreported-loss"}
 )
 
-var copiedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "phasordb_object_store_copied_bytes_total",
-	Help: "Bytes that this node has copied to a joining object store."}, []string{"store"})
+// damageBackoff separates the attempts to copy what a damaged object has prevented.
+var damageBackoff = retry.Backoff{Initial: 2 * time.Second, Max: 30 * time.Second}
 
 // copier fills a joining store. Each flush since the join has stored its own objects there, and a root reaches only those and
 // what its predecessor did. So a range is complete for good once the objects of any one of its roots since the join are copied.
+//
+// It pins each root until its objects are copied, so a missing one is never garbage. The join waits until that damage is repaired or given up.
 type copier struct {
 	*Service
 	journal     cluster.JournalID
 	destination joiningStore
 	trees       TreeStore
 	// base is a state whose objects the destination has.
-	base      *cluster.State
-	lastState *cluster.State
-	isPresent map[string]bool
-	// hasDamage is set once a walk may have missed objects.
-	hasDamage bool
-	copying   task.Semaphore
+	base       *cluster.State
+	lastState  *cluster.State
+	continuity *continuityCheck
+	copying    task.Semaphore
 
 	mutex    sync.Mutex
 	progress cluster.Store
+	// isComplete has objects that the destination has as a whole.
+	isComplete map[string]bool
 	// nextTime is the time at which the rate permits the next request.
 	nextTime time.Time
-}
-
-// joiningStore reports an unreadable object as missing, so that it cannot block the join.
-type joiningStore struct{ *storeset.Member }
-
-func (s joiningStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	data, err := s.Member.ReadAt(ctx, name, offset, length)
-	if errors.Is(s.ClassifyFailure(ctx, err), storeset.ErrUnreadable) {
-		slog.Error("a joining object store cannot read one of its objects; run phasordb verify once it is synchronized", "object", name, "error", err)
-		return nil, objectstore.ErrNotFound
-	}
-	return data, err
 }
 
 // newCopier takes a nil base for a store that may be empty.
@@ -92,48 +72,124 @@ func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, ba
 	}
 	return &copier{
 		Service: s, journal: journal, destination: joiningStore{s.Stores.FindMember(joining.Name)}, trees: s.NewTreeStore(s.Stores), base: base,
-		isPresent: map[string]bool{}, copying: s.Scheduler.NewSemaphore(maxConcurrentCopies), progress: joining,
+		continuity: s.newContinuityCheck(joining), isComplete: map[string]bool{}, copying: s.Scheduler.NewSemaphore(maxConcurrentCopies), progress: joining,
 	}
+}
+
+// beginMembership precedes copyAll. Without a base, nothing vouches for the objects that the destination already has.
+func (c *copier) beginMembership(ctx context.Context, hasBase bool) error {
+	state := c.ConfigStore.Snapshot()
+	isMember, err := c.destination.HasMembership(ctx, state, c.progress.JoinNumber)
+	if err == nil && !isMember && c.progress.CopiedRangeCount == 0 {
+		if !hasBase {
+			err = c.replaceDamagedObjects(objectstore.WithSlowTransfers(ctx))
+		}
+		if err == nil {
+			err = c.destination.BeginMembership(ctx, state, c.progress.JoinNumber)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.continuity.resume(ctx)
 }
 
 // copyAll continues at the stored progress.
 func (c *copier) copyAll(ctx context.Context) error {
 	ctx = objectstore.WithSlowTransfers(ctx)
+	if err := c.copyAllRanges(ctx); err != nil {
+		return err
+	}
+	// A snapshot that begins after the ranges are complete holds only complete roots, and one from before can hold any.
+	if err := c.retryUntilRepaired(ctx, func() error { return c.copySnapshots(ctx) }); err != nil {
+		return err
+	}
+	// Only a listing names these objects. A store that is empty during both listings is empty during the check between them.
+	for range 2 {
+		for _, prefix := range slices.Concat(immutablePrefixes, mutablePrefixes) {
+			if err := c.copyPrefix(ctx, prefix); err != nil {
+				return err
+			}
+		}
+		if err := c.confirmStores(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmStores fails if a source or the destination was emptied or reverted.
+func (c *copier) confirmStores(ctx context.Context) error {
+	if err := c.Stores.RequireCurrent(ctx, c.lastState); err != nil {
+		return err
+	}
+	return c.continuity.confirm(ctx)
+}
+
+// rangeBatch has the indexes from start to end-1.
+type rangeBatch struct{ start, end int }
+
+// copyAllRanges copies the intact ranges before it waits for the damaged ones.
+func (c *copier) copyAllRanges(ctx context.Context) error {
+	var damaged []rangeBatch
 	rangeCount, reportTime := len(c.base.Ranges), c.Scheduler.Now()
-	for end, batchSize := int(c.progress.CopiedRangeCount), rangesPerBatch; end < rangeCount && !c.hasDamage; {
-		start, startTime := end, c.Scheduler.Now()
-		end = min(start+batchSize, rangeCount)
-		if err := c.copyRanges(ctx, start, end); err != nil {
-			return fmt.Errorf("copy ranges %d to %d: %w", start, end-1, err)
+	for end, batchSize := int(c.progress.CopiedRangeCount), rangesPerBatch; end < rangeCount; {
+		batch, startTime := rangeBatch{end, min(end+batchSize, rangeCount)}, c.Scheduler.Now()
+		end = batch.end
+		if err := c.copyRanges(ctx, batch); isDamage(err) {
+			damaged = append(damaged, batch)
+		} else if err != nil {
+			return err
 		}
 		if c.Scheduler.Since(startTime).Abs() < progressInterval {
 			batchSize = min(2*batchSize, maxRangesPerBatch)
 		} else {
 			batchSize = max(batchSize/2, rangesPerBatch)
 		}
-		if !c.hasDamage && (end == rangeCount || c.Scheduler.Since(reportTime).Abs() >= progressInterval) {
-			c.progress.CopiedRangeCount, reportTime = uint32(end), c.Scheduler.Now()
-			if err := c.recordProgress(ctx); err != nil {
+		if len(damaged) == 0 && end < rangeCount && c.Scheduler.Since(reportTime).Abs() >= progressInterval {
+			if err := c.recordProgress(ctx, end); err != nil {
 				return err
 			}
+			reportTime = c.Scheduler.Now()
 		}
 	}
-	// A snapshot that begins after the ranges are complete holds only complete roots, and one from before can hold any.
-	if err := c.copySnapshots(ctx); err != nil {
-		return err
-	}
-	for _, prefix := range slices.Concat(immutablePrefixes, mutablePrefixes) {
-		if err := c.copyPrefix(ctx, prefix); err != nil {
+	for _, batch := range damaged {
+		if err := c.retryUntilRepaired(ctx, func() error { return c.copyRanges(ctx, batch) }); err != nil {
 			return err
 		}
 	}
-	// Damage hides the objects below it, which can be intact.
-	for firstByte := 0; firstByte < 256 && c.hasDamage; firstByte++ {
-		if err := c.copyPrefix(ctx, fmt.Sprintf("%02x", firstByte)); err != nil {
+	if int(c.progress.CopiedRangeCount) == rangeCount {
+		return nil
+	}
+	return c.recordProgress(ctx, rangeCount)
+}
+
+func isDamage(err error) bool { return series.HasCode(err, series.CodeDataLoss) }
+
+// retryUntilRepaired repeats step while it finds damage, which the status shows meanwhile.
+func (c *copier) retryUntilRepaired(ctx context.Context, step func() error) error {
+	for failureCount := 1; ; failureCount++ {
+		damage := step()
+		if damage == nil && failureCount > 1 {
+			_, err := c.ConfigStore.Update(ctx, cluster.RecordStoreReason(c.progress, ""))
 			return err
 		}
+		if !isDamage(damage) {
+			return damage
+		}
+		if err := c.confirmStores(ctx); err != nil {
+			return err
+		}
+		if failureCount == 1 {
+			slog.Error("damage in all object stores prevents a join; run phasordb verify", "store", c.destination.Name, "error", damage)
+		}
+		if _, err := c.ConfigStore.Update(ctx, cluster.RecordStoreReason(c.progress, damage.Error())); err != nil {
+			return err
+		}
+		if !damageBackoff.Wait(ctx, c.Scheduler, failureCount) {
+			return ctx.Err()
+		}
 	}
-	return nil
 }
 
 // readState refuses a state that lacks a root which was copied. After such a rollback of etcd, the earlier root can reach other objects.
@@ -154,32 +210,29 @@ func (c *copier) acceptState(state *cluster.State) error {
 }
 
 // recordProgress first saves the copied roots in the chain, which then refuses any history that has the progress without them.
-func (c *copier) recordProgress(ctx context.Context) error {
+func (c *copier) recordProgress(ctx context.Context, copiedRangeCount int) error {
+	c.progress.CopiedRangeCount, c.progress.Reason = uint32(copiedRangeCount), ""
 	if err := c.Stores.SaveCheckpoint(ctx, c.lastState); err != nil {
+		return err
+	}
+	if err := c.continuity.confirmProgress(ctx, c.progress.CopiedRangeCount); err != nil {
 		return err
 	}
 	_, err := c.ConfigStore.Update(ctx, cluster.RecordJoinProgress(c.progress))
 	return err
 }
 
-func (c *copier) copyRanges(ctx context.Context, start, end int) error {
+func (c *copier) copyRanges(ctx context.Context, batch rangeBatch) error {
 	hold := c.Pins.NewHold(c.journal)
 	defer hold.Release()
-	roots, err := c.pinRoots(ctx, hold, start, end)
-	if err != nil {
-		return err
-	}
-	names, err := c.listObjects(ctx, roots, c.base.ListRoots()[start:end])
-	if series.HasCode(err, series.CodeDataLoss) {
-		slog.Error("a tree is damaged, so a listing of all objects completes the joining store; run phasordb verify", "error", err)
-		c.hasDamage, err = true, nil
+	roots, err := c.pinRoots(ctx, hold, batch.start, batch.end)
+	if err == nil {
+		err = c.copyTrees(ctx, roots, c.base.ListRoots()[batch.start:batch.end])
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("copy ranges %d to %d: %w", batch.start, batch.end-1, err)
 	}
-	// An object that is collected from now on is one that no later root needs.
-	hold.Release()
-	return c.copyObjects(ctx, names)
+	return nil
 }
 
 // pinRoots returns a current root of each range. A root that is still current after its pin is one that every later collection either reaches or finds pinned.
@@ -200,26 +253,70 @@ func (c *copier) pinRoots(ctx context.Context, hold *gc.Hold, start, end int) ([
 	return roots, nil
 }
 
-// listObjects returns the objects that roots need beyond those of bases, which the destination has. It reads nothing for an unchanged range.
-func (c *copier) listObjects(ctx context.Context, roots, bases [][]byte) ([]string, error) {
+// copyTrees copies what roots need beyond bases, which the destination has. With an error for damage, it has copied all else.
+//
+// A lost object of an undo log or of marks leaves a range complete, so it is no such error. It counts as lost only if it is
+// missing both before and after a check of the sources.
+func (c *copier) copyTrees(ctx context.Context, roots, bases [][]byte) error {
+	for attempt := 1; ; attempt++ {
+		source := &observedStore{Store: c.Stores}
+		minSizeByName, damage := c.listObjects(ctx, source, roots, bases)
+		if damage != nil && !isDamage(damage) {
+			return damage
+		}
+		hasOmissions, err := c.copyObjects(ctx, minSizeByName)
+		if err := cmp.Or(err, damage); err != nil || attempt == 2 || (!hasOmissions && !source.hasMissed.Load()) {
+			return err
+		}
+		if err := c.Stores.RequireCurrent(ctx, c.lastState); err != nil {
+			return err
+		}
+	}
+}
+
+// observedStore notices the missing objects that a walk passes over.
+type observedStore struct {
+	objectstore.Store
+	hasMissed atomic.Bool
+}
+
+func (s *observedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := s.Store.ReadAt(ctx, name, offset, length)
+	if objectstore.IsAnswer(err) {
+		s.hasMissed.Store(true)
+	}
+	return data, err
+}
+
+// listObjects returns the sizes that the objects of copyTrees must have, also with an error for damage. It reads nothing for an unchanged range.
+func (c *copier) listObjects(ctx context.Context, source objectstore.Store, roots, bases [][]byte) (minSizeByName map[string]int64, damage error) {
 	var changedRoots, changedBases [][]byte
 	for index, root := range roots {
 		if !bytes.Equal(root, bases[index]) {
 			changedRoots, changedBases = append(changedRoots, root), append(changedBases, bases[index])
 		}
 	}
-	parts := make([][]string, (len(changedRoots)+rangesPerBatch-1)/rangesPerBatch)
-	err := c.Scheduler.ForEach(ctx, len(parts), maxConcurrentWalks, func(ctx context.Context, index int) error {
-		start, end, trees := index*rangesPerBatch, min((index+1)*rangesPerBatch, len(changedRoots)), c.NewTreeStore(c.Stores)
-		unshared, err := trees.ListUnsharedObjects(ctx, changedRoots[start:end], changedBases[start:end], c.destination)
-		if err != nil {
-			return err
+	minSizeByName = map[string]int64{}
+	walkCount := (len(changedRoots) + rangesPerBatch - 1) / rangesPerBatch
+	err := c.Scheduler.ForEach(ctx, walkCount, maxConcurrentWalks, func(ctx context.Context, index int) error {
+		start, end, trees := index*rangesPerBatch, min((index+1)*rangesPerBatch, len(changedRoots)), c.NewTreeStore(source)
+		unshared, treeError := trees.ListUnsharedObjects(ctx, changedRoots[start:end], changedBases[start:end], c.destination)
+		if treeError != nil && !isDamage(treeError) {
+			return treeError
 		}
 		pending, err := trees.ListPendingObjects(ctx, changedRoots[start:end])
-		parts[index] = append(unshared.ListAll(), pending...)
-		return err
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		damage = cmp.Or(damage, treeError, err)
+		for _, name := range slices.AppendSeq(unshared.ListAll(), maps.Keys(pending)) {
+			minSizeByName[name] = max(minSizeByName[name], unshared.MinSizes[name], pending[name])
+		}
+		return nil
 	})
-	return slices.Concat(parts...), err
+	return minSizeByName, cmp.Or(err, damage)
 }
 
 func (c *copier) copySnapshots(ctx context.Context) error {
@@ -241,7 +338,9 @@ func (c *copier) copySnapshots(ctx context.Context) error {
 // copySnapshot takes the roots of ranges that are complete in the destination.
 func (c *copier) copySnapshot(ctx context.Context, record *cluster.Snapshot, liveRoots [][]byte) error {
 	for !record.IsComplete() {
-		c.Scheduler.Sleep(ctx, snapshotPollInterval)
+		if !c.Scheduler.Sleep(ctx, snapshotPollInterval) {
+			return ctx.Err()
+		}
 		state, err := c.readState(ctx)
 		if err != nil {
 			return err
@@ -250,104 +349,27 @@ func (c *copier) copySnapshot(ctx context.Context, record *cluster.Snapshot, liv
 			return nil
 		}
 	}
-	if err := c.copyPrefix(ctx, snapshot.FormatPrefix(record.ID)); err != nil || record.IsPartial {
+	damage := c.copySnapshotObjects(ctx, record, liveRoots)
+	if !isDamage(damage) {
+		return damage
+	}
+	if state, err := c.readState(ctx); err != nil || state.FindSnapshot(record.ID) == nil { // A deleted snapshot looks damaged.
 		return err
 	}
-	roots, err := snapshot.ReadManifest(ctx, c.Stores, record.ID)
+	return damage
+}
+
+func (c *copier) copySnapshotObjects(ctx context.Context, record *cluster.Snapshot, liveRoots [][]byte) error {
+	if err := c.copyManifest(ctx, snapshot.FormatManifestName(record.ID)); err != nil {
+		return err
+	}
+	roots, err := snapshot.ReadManifest(ctx, c.destination, record.ID)
+	if record.IsPartial { // A copy shares nothing.
+		liveRoots = make([][]byte, len(roots))
+	}
 	for start := 0; start < len(roots) && err == nil; start += rangesPerBatch {
 		end := min(start+rangesPerBatch, len(roots))
-		var names []string
-		if names, err = c.listObjects(ctx, roots[start:end], liveRoots[start:end]); err == nil {
-			err = c.copyObjects(ctx, names)
-		}
+		err = c.copyTrees(ctx, roots[start:end], liveRoots[start:end])
 	}
-	if !series.HasCode(err, series.CodeDataLoss) {
-		return err
-	}
-	state, err := c.readState(ctx)
-	c.hasDamage = c.hasDamage || (err == nil && state.FindSnapshot(record.ID) != nil) // A deleted snapshot looks damaged.
 	return err
-}
-
-// copyObjects copies those of the named tree objects that the destination lacks.
-func (c *copier) copyObjects(ctx context.Context, names []string) error {
-	if len(c.isPresent) > maxRememberedObjects {
-		clear(c.isPresent)
-	}
-	names = slices.DeleteFunc(names, func(name string) bool {
-		wasPresent := c.isPresent[name]
-		c.isPresent[name] = true // An error ends the copier.
-		return wasPresent
-	})
-	return c.Scheduler.ForEach(ctx, len(names), maxConcurrentRequests, func(ctx context.Context, index int) error {
-		if err := c.waitForRate(ctx, requestCostBytes); err != nil {
-			return err
-		}
-		if isPresent, err := objectstore.HasObject(ctx, c.destination, names[index]); isPresent || err != nil {
-			return err
-		}
-		return c.copyObject(ctx, names[index], func() ([]byte, error) { return c.trees.ReadObject(ctx, names[index]) })
-	})
-}
-
-// copyPrefix copies the objects with prefix that the destination lacks, and all of them if they can have been replaced.
-// It keeps a longer copy of an immutable object, which can be the only intact one.
-func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
-	infos, err := objectstore.ListAll(ctx, c.Stores, prefix)
-	if err != nil {
-		return err
-	}
-	sizeByName := map[string]int64{}
-	for info, err := range c.destination.List(ctx, prefix) {
-		if err != nil {
-			return err
-		}
-		if !slices.Contains(mutablePrefixes, prefix) {
-			sizeByName[info.Name] = info.Size
-		}
-	}
-	infos = slices.DeleteFunc(infos, func(info objectstore.ObjectInfo) bool {
-		size, isPresent := sizeByName[info.Name]
-		return (isPresent && size >= info.Size) || strings.Contains(info.Name, vfs.TemporarySuffix)
-	})
-	return c.Scheduler.ForEach(ctx, len(infos), maxConcurrentCopies, func(ctx context.Context, index int) error {
-		return c.copyObject(ctx, infos[index].Name, func() ([]byte, error) { return objectstore.ReadListed(ctx, c.Stores, infos[index]) })
-	})
-}
-
-// copyObject skips an object that no synchronized store has. It was collected, or is lost in any case.
-func (c *copier) copyObject(ctx context.Context, name string, read func() ([]byte, error)) error {
-	if !c.copying.AcquireUnlessDone(ctx) {
-		return ctx.Err()
-	}
-	defer c.copying.Release()
-	data, err := read()
-	if errors.Is(err, objectstore.ErrNotFound) || series.HasCode(err, series.CodeDataLoss) {
-		return nil
-	}
-	if err == nil {
-		err = c.waitForRate(ctx, len(data))
-	}
-	if err == nil {
-		err = c.destination.Put(ctx, name, data)
-	}
-	if err != nil {
-		return err
-	}
-	copiedBytes.WithLabelValues(c.destination.Name).Add(float64(len(data)))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.progress.CopiedBytes += uint64(len(data))
-	return nil
-}
-
-// waitForRate returns once byteCount more bytes keep the copy within CopyBytesPerSecond.
-func (c *copier) waitForRate(ctx context.Context, byteCount int) error {
-	c.mutex.Lock()
-	now := c.Scheduler.Now()
-	delay := max(c.nextTime.Sub(now), 0) + time.Duration(float64(byteCount)/float64(c.CopyBytesPerSecond)*float64(time.Second))
-	c.nextTime = now.Add(delay)
-	c.mutex.Unlock()
-	c.Scheduler.Sleep(ctx, delay)
-	return ctx.Err()
 }

@@ -85,6 +85,8 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 		case store.State == cluster.StoreJoining:
 			if err = s.completeJoin(ctx, journal, store); errors.As(err, new(refusal)) {
 				_, err = s.ConfigStore.Update(ctx, cluster.ExcludeStore(store, err.Error()))
+			} else if errors.Is(err, storeset.ErrOutdated) {
+				_, _ = s.ConfigStore.Update(ctx, cluster.RecordStoreReason(store, err.Error())) // The next attempt repeats it.
 			}
 		case store.AwaitsCheckpoint:
 			err = s.saveFirstCheckpoint(ctx, member)
@@ -94,9 +96,9 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 					joinDelay = 0
 				}
 				joinTime, joinDelay = s.Scheduler.Now(), min(max(2*joinDelay, 2*joinInterval), maxJoinDelay)
-			} else if s.Scheduler.Since(reasonTime).Abs() >= reasonInterval && errors.As(err, new(refusal)) {
+			} else if s.Scheduler.Since(reasonTime).Abs() >= reasonInterval && (errors.As(err, new(refusal)) || errors.Is(err, storeset.ErrOutdated)) {
 				reasonTime = s.Scheduler.Now()
-				_, _ = s.ConfigStore.Update(ctx, cluster.ExcludeStore(store, err.Error())) // The next attempt repeats it.
+				_, _ = s.ConfigStore.Update(ctx, cluster.RecordStoreReason(store, err.Error())) // The next attempt repeats it.
 			}
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != lastError {
@@ -121,6 +123,10 @@ func (s *Service) addStore(ctx context.Context, member *storeset.Member) error {
 		}
 	}
 	if len(state.Stores.Stores) == 0 {
+		// The membership would vouch for an emptied store.
+		if err := s.requireCurrentSources(ctx); err != nil {
+			return err
+		}
 		if err := s.Stores.FindMember(first).BeginMembership(ctx, state, 0); err != nil {
 			return err
 		}
@@ -140,6 +146,9 @@ func (s *Service) beginJoin(ctx context.Context, absent cluster.Store, member *s
 	if _, err := s.readAncestor(ctx, member); err != nil {
 		return err
 	}
+	if err := s.requireCurrentSources(ctx); err != nil {
+		return err
+	}
 	if err := s.requireSameStore(ctx, member); err != nil {
 		return err
 	}
@@ -147,7 +156,16 @@ func (s *Service) beginJoin(ctx context.Context, absent cluster.Store, member *s
 	return err
 }
 
-// readAncestor returns the head of member, or nil if it has no readable one. It refuses a head that the cluster's state does not descend from.
+// requireCurrentSources fails with storeset.ErrOutdated if a synchronized store was emptied or reverted, and cannot leave.
+func (s *Service) requireCurrentSources(ctx context.Context) error {
+	state, err := s.ConfigStore.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Stores.RequireCurrent(ctx, state)
+}
+
+// readAncestor returns the head of member, or nil if it has none that is readable and attached to its chain. It refuses a head that the cluster's state does not descend from.
 func (s *Service) readAncestor(ctx context.Context, member *storeset.Member) (*cluster.State, error) {
 	ctx, cancel := s.Scheduler.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
@@ -174,7 +192,10 @@ func (s *Service) readAncestor(ctx context.Context, member *storeset.Member) (*c
 	} else if err != nil {
 		return nil, err
 	}
-	divergence := lineage.CheckDescent(state, head)
+	relation, divergence := lineage.Compare(state, head)
+	if relation == lineage.Unknown && divergence == nil && !hasCommonChain(state, head, member.Name) {
+		divergence = errors.New("that checkpoint is too old to prove that the cluster descends from it")
+	}
 	if divergence == nil && head.Generation < state.Generation {
 		isSuccessor, err := checkpoint.IsSuccessor(ctx, s.Stores, state, head)
 		if err != nil {
@@ -188,7 +209,19 @@ func (s *Service) readAncestor(ctx context.Context, member *storeset.Member) (*c
 		return nil, refusal{fmt.Errorf("it may have writes that this cluster lacks, so keep it and give the site an empty store: compare with object %q: %w",
 			newest.Name, divergence)}
 	}
+	if newest.IsDetached(head) {
+		return nil, nil
+	}
 	return head, nil
+}
+
+// hasCommonChain reports whether another store than name has been synchronized from head to state. Each checkpoint up to head that
+// has permitted a deletion is then in its chain, with which the join compares state before it replaces head.
+func hasCommonChain(state, head *cluster.State, name string) bool {
+	return slices.ContainsFunc(head.Stores.Select(cluster.StoreSynchronized), func(before cluster.Store) bool {
+		current, isListed := state.Stores.FindStore(before.Name)
+		return before.Name != name && isListed && current.State == cluster.StoreSynchronized && current.JoinNumber == before.JoinNumber
+	})
 }
 
 // requireSameStore fails unless all nodes have one store as member, and that is none of the synchronized ones.
@@ -228,23 +261,20 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err := s.requireSameStore(ctx, member); err != nil {
 		return err
 	}
-	if joining.CopiedRangeCount == 0 {
-		if err := member.BeginMembership(ctx, s.ConfigStore.Snapshot(), joining.JoinNumber); err != nil {
-			return err
-		}
+	if err := s.requireCurrentSources(ctx); err != nil {
+		return err
 	}
 	base, err := s.readBase(ctx, member)
 	if err != nil {
 		return err
 	}
 	copied := s.newCopier(journal, joining, base)
-	if err := copied.copyAll(ctx); err != nil {
+	if err := copied.beginMembership(ctx, base != nil); err != nil {
 		return err
 	}
-	if isIntact, err := member.HasMembership(ctx, s.ConfigStore.Snapshot(), joining.JoinNumber); err != nil {
+	s.Scheduler.Go(func() { copied.continuity.runChecks(ctx) })
+	if err := copied.copyAll(ctx); err != nil {
 		return err
-	} else if !isIntact {
-		return refusal{errors.New("it was emptied or reverted while it joined")}
 	}
 	state, err := s.ConfigStore.ReadMarkedState(ctx)
 	if err == nil {
@@ -253,7 +283,7 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err != nil {
 		return err
 	}
-	return s.admitStore(ctx, state, joining, member)
+	return s.admitStore(ctx, state, joining, copied.continuity)
 }
 
 // readBase returns a state whose objects member has, or nil. An emptied store, and a copy at a new location, can have a head without its objects.
@@ -274,19 +304,27 @@ func (s *Service) readBase(ctx context.Context, member *storeset.Member) (*clust
 }
 
 // admitStore continues the chain in a store that has every object of state, and then lists it as synchronized.
-func (s *Service) admitStore(ctx context.Context, state *cluster.State, joining cluster.Store, member *storeset.Member) error {
+func (s *Service) admitStore(ctx context.Context, state *cluster.State, joining cluster.Store, continuity *continuityCheck) error {
 	if state.Stores.HasLeft(joining) {
 		return storeset.ErrLeft
 	}
 	if err := s.Stores.SaveCheckpoint(ctx, state); err != nil {
 		return err
 	}
+	if err := continuity.confirm(ctx); err != nil {
+		return err
+	}
+	member := continuity.member
 	if err := member.Chain.Save(ctx, state); errors.Is(err, objectstore.ErrNoConditionalPut) {
 		return refusal{err}
 	} else if err != nil {
 		return err
 	}
 	if err := storeidentity.RecordLocation(ctx, s.ConfigStore, member, nil); err != nil {
+		return err
+	}
+	// The link can have arrived after a reversion. A later one removes the link, which the first checkpoint notices.
+	if err := continuity.finish(ctx); err != nil {
 		return err
 	}
 	if _, err := s.ConfigStore.Update(ctx, cluster.CompleteJoin(joining)); err != nil {
@@ -312,5 +350,5 @@ func (s *Service) saveFirstCheckpoint(ctx context.Context, member *storeset.Memb
 		return err
 	}
 	slog.Info("an object store is synchronized", "store", member.Name)
-	return member.DeleteEarlierMemberships(ctx, state, store.JoinNumber)
+	return member.DeleteObsoleteMemberships(ctx, state, store.JoinNumber)
 }

@@ -50,7 +50,8 @@ type ConfigStore interface {
 // TreeStore is the part of *tree.Store that a Service uses.
 type TreeStore interface {
 	ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (tree.UnsharedObjects, error)
-	ListPendingObjects(ctx context.Context, roots [][]byte) ([]string, error)
+	ListPendingObjects(ctx context.Context, roots [][]byte) (minSizeByName map[string]int64, _ error)
+	HasCompleteCopy(ctx context.Context, name string, copies objectstore.Store) (bool, error)
 	ReadObject(ctx context.Context, name string) ([]byte, error)
 }
 
@@ -141,7 +142,7 @@ func (s *Service) requireOtherStore(ctx context.Context, state *cluster.State, f
 		if store.Name == failingName || !store.IsSelfSufficient() {
 			continue
 		}
-		request := makeTestRequest(store, storeset.ComputeRequiredRevision(state))
+		request := makeTestRequest(store, storeset.ComputeRequiredRevision(state, store))
 		if err = s.callWithTimeout(ctx, func(ctx context.Context) error { return s.performTest(ctx, request) }); err == nil {
 			break
 		}

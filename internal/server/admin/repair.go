@@ -28,7 +28,11 @@ func (s *Service) DropDamage(ctx context.Context, request *pb.DropDamageRequest)
 	if err := storeidentity.RequireCheckpoint(ctx, s.objects); err != nil {
 		return nil, err
 	}
-	verified, err := s.verifyOwnRange(ctx, owner, request.Range)
+	unionContext, err := s.objects.WithAllStores(ctx)
+	if err != nil {
+		return nil, series.Errorf(series.CodeDataLoss, "nothing was given up: %w", err)
+	}
+	verified, err := s.verifyOwnRange(unionContext, owner, request.Range)
 	if err != nil || len(verified.Damages) == 0 {
 		return &pb.DropDamageResponse{}, err
 	}
@@ -38,7 +42,10 @@ func (s *Service) DropDamage(ctx context.Context, request *pb.DropDamageRequest)
 	if err := owner.WaitUntilStoreConfirmed(ctx); err != nil {
 		return nil, err
 	}
-	saved, err := salvage.SavePoints(ctx, s.salvage, request.Range, verified)
+	saved, err := salvage.SavePoints(unionContext, s.salvage, request.Range, verified)
+	if err == nil {
+		_, err = s.objects.WithAllStores(ctx) // A store that was unmounted meanwhile has hidden points.
+	}
 	if err != nil {
 		return nil, err
 	}

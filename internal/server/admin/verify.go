@@ -1,8 +1,8 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"regexp"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -20,9 +20,6 @@ const (
 	// indexCheckBatchSize is the number of listed objects whose indexes are checked together.
 	indexCheckBatchSize = 1024
 )
-
-// indexedObjectPattern matches the finished objects of flushes and of partial snapshots.
-var indexedObjectPattern = regexp.MustCompile(`^(?:` + snapshot.Prefix + `)?[0-9a-f]{16}/[0-9a-f]+-[0-9]+$`)
 
 // VerifyRange implements peer.Node.
 func (s *Service) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
@@ -54,10 +51,20 @@ func (s *Service) VerifyRange(ctx context.Context, request *pb.VerifyRangeReques
 	})
 }
 
+// verifyAndRepair is storeset.Set.VerifyEach, which writes to a store unless the cluster has only one.
+func (s *Service) verifyAndRepair(ctx context.Context, verify func(context.Context) error) (repairedCount uint64, _ error) {
+	if len(s.objects.ListMembers()) > 1 {
+		if _, err := s.waitUntilWritable(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return s.objects.VerifyEach(ctx, verify)
+}
+
 // verifyEachStore returns the last response. Each has the damage that no store can repair.
 func (s *Service) verifyEachStore(ctx context.Context, verify func(context.Context) (*pb.VerifyRangeResponse, error),
 ) (response *pb.VerifyRangeResponse, _ error) {
-	repairedCount, err := s.objects.VerifyEach(ctx, func(ctx context.Context) (err error) {
+	repairedCount, err := s.verifyAndRepair(ctx, func(ctx context.Context) (err error) {
 		response, err = verify(ctx)
 		return err
 	})
@@ -91,11 +98,12 @@ func (s *Service) forwardVerification(
 	return response, transport.FromRPCError(err)
 }
 
-// MeasureStore implements peer.Node. Of several stores, it describes the largest.
+// MeasureStore implements peer.Node. Of several stores, it describes the largest, and the damage of all.
 func (s *Service) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	largest := new(pb.MeasureStoreResponse)
 	var repairedIndexCount uint64
-	repairedCount, err := s.objects.VerifyEach(ctx, func(ctx context.Context) error {
+	var damages []*pb.Damage
+	repairedCount, err := s.verifyAndRepair(ctx, func(ctx context.Context) error {
 		response, err := s.measureStore(storeset.WithGarbageReads(ctx), request)
 		if err != nil {
 			return err
@@ -103,8 +111,11 @@ func (s *Service) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequ
 		if repairedIndexCount += response.RepairedObjectCount; response.SizeBytes >= largest.SizeBytes {
 			largest = response
 		}
+		damages = append(damages, response.Damages...)
 		return nil
 	})
+	slices.SortStableFunc(damages, func(a, b *pb.Damage) int { return cmp.Compare(a.Object, b.Object) })
+	largest.Damages = slices.CompactFunc(damages, func(a, b *pb.Damage) bool { return a.Object == b.Object })
 	largest.RepairedObjectCount = repairedCount + repairedIndexCount
 	return largest, err
 }
@@ -139,7 +150,7 @@ func (s *Service) measureStore(ctx context.Context, request *pb.MeasureStoreRequ
 		}
 		response.ObjectCount++
 		response.SizeBytes += uint64(info.Size)
-		if request.ChecksIndexes && indexedObjectPattern.MatchString(info.Name) {
+		if request.ChecksIndexes && snapshot.IsTreeObjectName(info.Name) {
 			unchecked, sizeByName[info.Name] = append(unchecked, info.Name), info.Size
 		}
 	}

@@ -27,10 +27,10 @@ func ReadListed(ctx context.Context, store Store, info ObjectInfo) ([]byte, erro
 	return store.ReadAt(ctx, info.Name, 0, int(info.Size))
 }
 
-// HasObject reports whether store has the object name.
+// HasObject reports whether store has the object name, with at least one byte.
 func HasObject(ctx context.Context, store Store, name string) (bool, error) {
 	_, err := store.ReadAt(ctx, name, 0, 1)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrOutOfRange) {
 		return false, nil
 	}
 	return err == nil, err

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -64,4 +65,44 @@ func TestPresenceCheckAcceptsTheSecondCopyOfACatalogUnlessATreeIsMissing(t *test
 
 	require.NoError(t, r.objects.Delete(t.Context(), []string{r.parseRoot().CatalogCopy.Object}))
 	require.True(t, series.HasCode(checkWithoutFirstCopy(r.state.Root), series.CodeDataLoss), "both copies are missing")
+}
+
+// truncatedStore has only the header of one object.
+type truncatedStore struct {
+	objectstore.Store
+	truncatedName string
+}
+
+func (s truncatedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if name == s.truncatedName && offset+int64(length) > int64(treeformat.ObjectHeaderBytes) {
+		return nil, objectstore.ErrOutOfRange
+	}
+	return s.Store.ReadAt(ctx, name, offset, length)
+}
+
+func TestCheckOfACopyFindsEachMissingOrTruncatedObjectOfATreeOrAnUndoLog(t *testing.T) {
+	runSeeds(t, func(base *testRange, g *generator) {
+		r := &undoRange{testRange: base, isUndone: map[series.DeletionID]bool{}}
+		r.version1FlushCount = 0
+		for range 3 {
+			for range 8 {
+				r.mutate(g)
+			}
+			r.flush(Maintenance{})
+			r.collectGarbage()
+		}
+		require.NoError(r, NewPresenceCheck(r.objects).CheckCopy(r.Context(), r.state.Root, nil))
+		needed, err := r.store.ListUnsharedObjects(r.Context(), [][]byte{r.state.Root}, [][]byte{nil}, r.objects)
+		require.NoError(r, err)
+		root := r.parseRoot()
+		for _, name := range needed.ListAll() {
+			if name == root.Catalog.Object || name == root.CatalogCopy.Object { // Either suffices.
+				continue
+			}
+			for _, copied := range []objectstore.Store{incompleteStore{r.objects, name}, truncatedStore{r.objects, name}} {
+				err := NewPresenceCheck(copied).CheckCopy(r.Context(), r.state.Root, nil)
+				require.True(r, series.HasCode(err, series.CodeDataLoss), "object %s in a %T: %v", name, copied, err)
+			}
+		}
+	})
 }

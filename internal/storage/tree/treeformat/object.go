@@ -81,6 +81,15 @@ func ComputeObjectBytes(index *Pointer) int64 {
 	return index.GetEnd() + int64(index.Length) + int64(ObjectHeaderBytes+wire.ChecksumBytes)
 }
 
+// IsIntactObject reports whether data is a whole object without detectable damage. Without a trailer, that covers no blob.
+func IsIntactObject(data []byte) bool {
+	index, err := ParseObjectHeader("", data[:min(len(data), ObjectHeaderBytes)])
+	if err == nil && index.GetEnd() == int64(len(data)) {
+		return wire.Checksum(data[index.Offset:]) == index.Checksum
+	}
+	return err == nil && ComputeObjectBytes(&index) == int64(len(data)) && wire.HasChecksum(data)
+}
+
 // RestoreIndex overwrites the header and the index of the whole object data with their copies. It returns false if it has no intact ones.
 func RestoreIndex(data []byte) bool {
 	headerOffset := len(data) - ObjectHeaderBytes - wire.ChecksumBytes

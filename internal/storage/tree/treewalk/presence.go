@@ -2,9 +2,11 @@ package treewalk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -19,20 +21,52 @@ type PresenceCheck struct {
 	store *Walker
 	// checks maps the name of an object to a func() error that returns the result for it.
 	checks sync.Map
+	// whole is the check of CheckCopy, in which requiresEnd is set.
+	whole       *PresenceCheck
+	requiresEnd bool
 }
 
 // NewPresenceCheck returns a check of the objects of s.
-func (s *Walker) NewPresenceCheck() *PresenceCheck { return &PresenceCheck{store: s} }
+func (s *Walker) NewPresenceCheck() *PresenceCheck {
+	return &PresenceCheck{store: s, whole: &PresenceCheck{store: s, requiresEnd: true}}
+}
 
 func (c *PresenceCheck) checkObject(ctx context.Context, blob *treeformat.Pointer) error {
 	if !blob.IsStored() {
 		return nil
 	}
 	check, _ := c.checks.LoadOrStore(blob.Object, sync.OnceValue(func() error {
-		_, err := c.store.Blobs.ReadRange(ctx, &treeformat.Pointer{Object: blob.Object, Length: 1})
+		last := treeformat.Pointer{Object: blob.Object, Length: 1}
+		if c.requiresEnd {
+			header, err := c.store.Blobs.ReadRange(ctx, &treeformat.Pointer{Object: blob.Object, Length: uint32(treeformat.ObjectHeaderBytes)})
+			if err != nil {
+				return err
+			}
+			if index, err := treeformat.ParseObjectHeader(blob.Object, header); err == nil { // No query needs an intact header.
+				last.Offset = index.Offset - 1
+			}
+		}
+		_, err := c.store.Blobs.ReadRange(ctx, &last)
 		return err
 	}))
 	return check.(func() error)()
+}
+
+// CheckCopy is CheckChanges for a copy that is to replace its original. It also requires the last blob of each object, and what the undo log retains.
+func (c *PresenceCheck) CheckCopy(ctx context.Context, encodedRoot, encodedBase []byte) error {
+	if err := c.whole.CheckChanges(ctx, encodedRoot, encodedBase); err != nil {
+		return err
+	}
+	var failure atomic.Pointer[error] // The walk passes over damage.
+	walk := NewDifferenceWalk(ctx, c.store, c.store, func(blob *treeformat.Pointer) error {
+		err := c.whole.checkObject(ctx, blob)
+		if err != nil {
+			failure.CompareAndSwap(nil, &err)
+		}
+		return err
+	})
+	err := walk.visitUndoLog(encodedRoot, encodedBase)
+	return *cmp.Or(failure.Load(), &err)
 }
 
 // CheckRoot checks only the objects to which encodedRoot itself points.

@@ -1,10 +1,13 @@
 package treewalk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -19,6 +22,8 @@ type UnsharedObjects struct {
 	Trees []string
 	// UndoLogs has the objects that only the undo of a deletion needs, as far as damage does not hide them.
 	UndoLogs []string
+	// MinSizes has the end of the last needed blob in each of Trees.
+	MinSizes map[string]int64
 }
 
 // ListAll returns a new slice.
@@ -29,8 +34,15 @@ func (u UnsharedObjects) ListAll() []string { return slices.Concat(u.Trees, u.Un
 func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (UnsharedObjects, error) {
 	baseStore := *s
 	baseStore.Blobs.Objects, baseStore.Cache = baseObjects, nil
-	var trees, undoLogs GarbageHints
-	treeWalk := NewDifferenceWalk(ctx, s, &baseStore, trees.AddObjectOf)
+	var undoLogs GarbageHints
+	var mutex sync.Mutex
+	minSizes := map[string]int64{}
+	treeWalk := NewDifferenceWalk(ctx, s, &baseStore, func(blob *treeformat.Pointer) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		minSizes[blob.Object] = max(minSizes[blob.Object], blob.GetEnd())
+		return nil
+	})
 	undoWalk := NewDifferenceWalk(ctx, s, &baseStore, undoLogs.AddObjectOf)
 	treeErrors := make([]error, len(roots))
 	err := s.Executor.ForEach(len(roots), treeload.MaxConcurrentRanges, func(index int) error {
@@ -40,30 +52,67 @@ func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte,
 		return undoWalk.visitUndoLog(roots[index], bases[index])
 	})
 	err = cmp.Or(err, cmp.Or(treeErrors...))
-	for name := range trees.objects {
+	for name := range minSizes {
 		delete(undoLogs.objects, name)
 	}
-	return UnsharedObjects{slices.Sorted(maps.Keys(trees.objects)), slices.Sorted(maps.Keys(undoLogs.objects))}, err
+	return UnsharedObjects{slices.Sorted(maps.Keys(minSizes)), slices.Sorted(maps.Keys(undoLogs.objects)), minSizes}, err
 }
 
 // ListPendingObjects returns the objects with the marks and the deferred mutations of roots, which ListUnsharedObjects omits.
-func (s *Walker) ListPendingObjects(ctx context.Context, roots [][]byte) (names []string, _ error) {
-	loader := s.NewLoader(ctx)
+// The sizes are those of UnsharedObjects.MinSizes, and 0 for marks, without which a range remains complete.
+// With an error for damage, it returns the objects of the other ranges too.
+func (s *Walker) ListPendingObjects(ctx context.Context, roots [][]byte) (minSizeByName map[string]int64, damage error) {
+	loader, minSizeByName := s.NewLoader(ctx), map[string]int64{}
 	for _, encoded := range roots {
 		root, err := treeformat.ParseRoot(encoded)
 		if err != nil {
-			return nil, err
+			return minSizeByName, err
 		}
 		blobs, err := loader.LoadDeferredList(&root)
-		if err != nil {
+		if ignoreDamage(err) != nil {
 			return nil, err
 		}
-		names = append(names, root.Marks.Object, root.Deferred.Object)
+		damage = cmp.Or(damage, err)
+		pointers := []treeformat.Pointer{{Object: root.Marks.Object}, root.Deferred}
 		for _, blob := range blobs {
-			names = append(names, blob.Object)
+			pointers = append(pointers, blob.Pointer)
+		}
+		for _, pointer := range pointers {
+			minSizeByName[pointer.Object] = max(minSizeByName[pointer.Object], pointer.GetEnd())
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), nil
+	delete(minSizeByName, "")
+	return minSizeByName, damage
+}
+
+// HasCompleteCopy reports whether copies has the object name with its intact header and its end. It reads no blob.
+func (s *Walker) HasCompleteCopy(ctx context.Context, name string, copies objectstore.Store) (bool, error) {
+	header, err := copies.ReadAt(ctx, name, 0, treeformat.ObjectHeaderBytes)
+	if err != nil {
+		return false, ignoreAnswer(err)
+	}
+	index, err := treeformat.ParseObjectHeader(name, header)
+	if err != nil {
+		return false, nil
+	}
+	tailBytes := treeformat.ObjectHeaderBytes + wire.ChecksumBytes
+	tail, err := copies.ReadAt(ctx, name, treeformat.ComputeObjectBytes(&index)-int64(tailBytes), tailBytes)
+	if !errors.Is(err, objectstore.ErrOutOfRange) {
+		return bytes.HasPrefix(tail, header), ignoreAnswer(err)
+	}
+	// The original may have no trailer either.
+	if _, err := s.Blobs.Objects.ReadAt(ctx, name, index.GetEnd(), 1); !errors.Is(err, objectstore.ErrOutOfRange) {
+		return false, ignoreAnswer(err)
+	}
+	data, err := copies.ReadAt(ctx, name, int64(index.Offset), int(index.Length))
+	return err == nil && wire.Checksum(data) == index.Checksum, ignoreAnswer(err)
+}
+
+func ignoreAnswer(err error) error {
+	if objectstore.IsAnswer(err) {
+		return nil
+	}
+	return err
 }
 
 // ReadObject returns a whole object that Flush or Copy wrote.

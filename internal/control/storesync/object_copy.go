@@ -1,0 +1,216 @@
+package storesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/platform/wire"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// maxConcurrentCopies bounds the memory, because an object has up to 24 MiB.
+	maxConcurrentCopies   = 8
+	maxConcurrentRequests = 32
+	// requestCostBytes is what an object counts toward the rate, in addition to the bytes that are copied.
+	requestCostBytes = 64 << 10
+	// maxRememberedObjects bounds the names that later ranges need not look up again.
+	maxRememberedObjects = 1 << 19
+	// checkBatchSize is the number of listed objects that replaceDamagedObjects holds.
+	checkBatchSize = 1024
+)
+
+var copiedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "phasordb_object_store_copied_bytes_total",
+	Help: "Bytes that this node has copied to a joining object store."}, []string{"store"})
+
+// joiningStore reports an unreadable object as missing, so that it cannot block the join.
+type joiningStore struct{ *storeset.Member }
+
+func (s joiningStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := s.Member.ReadAt(ctx, name, offset, length)
+	if errors.Is(s.ClassifyFailure(ctx, err), storeset.ErrUnreadable) {
+		slog.Error("a joining object store cannot read one of its objects; run phasordb verify once it is synchronized", "object", name, "error", err)
+		return nil, objectstore.ErrNotFound
+	}
+	return data, err
+}
+
+// copyObjects copies those of the named objects of trees that the destination lacks as a whole. It returns an error
+// for damage if one stays below its size, and hasOmissions if one stays incomplete at all.
+func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64) (hasOmissions bool, damage error) {
+	if len(c.isComplete) > maxRememberedObjects {
+		clear(c.isComplete)
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(minSizeByName)), func(name string) bool { return c.isComplete[name] })
+	err := c.Scheduler.ForEach(ctx, len(names), maxConcurrentRequests, func(ctx context.Context, index int) error {
+		name := names[index]
+		if err := c.waitForRate(ctx, requestCostBytes); err != nil {
+			return err
+		}
+		var size int64
+		isComplete, err := c.trees.HasCompleteCopy(ctx, name, c.destination)
+		if err == nil && !isComplete {
+			size, isComplete, err = c.copyTreeObject(ctx, name)
+		}
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.isComplete[name], hasOmissions = isComplete, hasOmissions || !isComplete; !isComplete && size < minSizeByName[name] {
+			damage = cmp.Or[error](damage, series.Errorf(series.CodeDataLoss,
+				"object %q has %d bytes in the object stores, expected at least %d", name, size, minSizeByName[name]))
+		}
+		return nil
+	})
+	return hasOmissions, cmp.Or(err, damage)
+}
+
+// copyTreeObject returns the size of the longest copy that it has found, and whether that is intact.
+// A damaged one replaces only a shorter one, because the destination can have the blobs that it lacks.
+func (c *copier) copyTreeObject(ctx context.Context, name string) (size int64, isIntact bool, _ error) {
+	if !c.copying.AcquireUnlessDone(ctx) {
+		return 0, false, ctx.Err()
+	}
+	defer c.copying.Release()
+	data, err := c.trees.ReadObject(ctx, name)
+	if err != nil && !isDamage(err) {
+		return 0, false, err
+	}
+	if isIntact = treeformat.IsIntactObject(data); !isIntact {
+		slog.Warn("no object store has an intact copy of an object; run phasordb verify", "object", name)
+		existing, err := objectstore.ReadWhole(ctx, c.destination, name)
+		if err != nil && !objectstore.IsAnswer(err) {
+			return 0, false, err
+		}
+		if len(existing) >= len(data) {
+			return int64(len(existing)), false, nil
+		}
+	}
+	if err := c.putObject(ctx, name, data); err != nil {
+		return 0, false, err
+	}
+	return int64(len(data)), isIntact, c.continuity.recordCopy(ctx, name)
+}
+
+// replaceDamagedObjects reads each object of a tree that the destination has, such as those from an interrupted copy with another tool.
+// The later lookups notice only a damaged header or end.
+func (c *copier) replaceDamagedObjects(ctx context.Context) error {
+	var batch []objectstore.ObjectInfo
+	checkBatch := func() error {
+		defer func() { batch = nil }()
+		return c.Scheduler.ForEach(ctx, len(batch), maxConcurrentCopies, func(ctx context.Context, index int) error {
+			return c.replaceIfDamaged(ctx, batch[index])
+		})
+	}
+	for info, err := range c.destination.List(ctx, "") {
+		if err == nil && len(batch) == checkBatchSize {
+			err = checkBatch()
+		}
+		if err != nil {
+			return err
+		}
+		if snapshot.IsTreeObjectName(info.Name) {
+			batch = append(batch, info)
+		}
+	}
+	return checkBatch()
+}
+
+func (c *copier) replaceIfDamaged(ctx context.Context, info objectstore.ObjectInfo) error {
+	if err := c.waitForRate(ctx, requestCostBytes+int(info.Size)); err != nil {
+		return err
+	}
+	data, err := objectstore.ReadListed(ctx, c.destination, info)
+	if treeformat.IsIntactObject(data) || (err != nil && !objectstore.IsAnswer(err)) {
+		return err
+	}
+	if _, isIntact, err := c.copyTreeObject(ctx, info.Name); isIntact || err != nil {
+		return err
+	}
+	return c.requireCurrentSources(ctx) // It is garbage, or damaged in all stores.
+}
+
+// copyManifest changes nothing unless a source has the intact object name.
+func (c *copier) copyManifest(ctx context.Context, name string) error {
+	data, err := objectstore.ReadWhole(objectstore.WithCheck(ctx, wire.HasChecksum), c.Stores, name)
+	if err != nil && !objectstore.IsAnswer(err) {
+		return err
+	} else if !wire.HasChecksum(data) {
+		return nil
+	}
+	if err := c.putObject(ctx, name, data); err != nil {
+		return err
+	}
+	return c.continuity.recordCopy(ctx, name)
+}
+
+// copyPrefix copies the objects with prefix that the destination lacks, and all of them if they can have been replaced.
+// It keeps a longer copy of an immutable object, which can be the only intact one.
+func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
+	infos, err := objectstore.ListAll(ctx, c.Stores, prefix)
+	if err != nil || len(infos) == 0 {
+		return err
+	}
+	sizeByName := map[string]int64{}
+	for info, err := range c.destination.List(ctx, prefix) {
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(mutablePrefixes, prefix) {
+			sizeByName[info.Name] = info.Size
+		}
+	}
+	infos = slices.DeleteFunc(infos, func(info objectstore.ObjectInfo) bool {
+		size, isPresent := sizeByName[info.Name]
+		return (isPresent && size >= info.Size) || strings.Contains(info.Name, vfs.TemporarySuffix)
+	})
+	return c.Scheduler.ForEach(ctx, len(infos), maxConcurrentCopies, func(ctx context.Context, index int) error {
+		data, err := objectstore.ReadListed(ctx, c.Stores, infos[index])
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return nil // It was deleted since the listing, or the other listing of copyAll has it.
+		} else if err != nil {
+			return err
+		}
+		return c.putObject(ctx, infos[index].Name, data)
+	})
+}
+
+func (c *copier) putObject(ctx context.Context, name string, data []byte) error {
+	if err := c.waitForRate(ctx, len(data)); err != nil {
+		return err
+	}
+	if err := c.destination.Put(ctx, name, data); err != nil {
+		return err
+	}
+	copiedBytes.WithLabelValues(c.destination.Name).Add(float64(len(data)))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.progress.CopiedBytes += uint64(len(data))
+	return nil
+}
+
+// waitForRate returns once byteCount more bytes keep the copy within CopyBytesPerSecond.
+func (c *copier) waitForRate(ctx context.Context, byteCount int) error {
+	c.mutex.Lock()
+	now := c.Scheduler.Now()
+	delay := max(c.nextTime.Sub(now), 0) + time.Duration(float64(byteCount)/float64(c.CopyBytesPerSecond)*float64(time.Second))
+	c.nextTime = now.Add(delay)
+	c.mutex.Unlock()
+	c.Scheduler.Sleep(ctx, delay)
+	return ctx.Err()
+}
