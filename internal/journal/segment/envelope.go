@@ -37,25 +37,34 @@ func EncodeEnvelope(magic string, message pb.Message) []byte {
 // into message, and returns the envelope's size. Damage is an error with
 // series.CodeDataLoss, and an intact file of another version is not.
 func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message pb.Message) (int64, error) {
-	var header [envelopeHeaderBytes]byte
-	if _, err := file.ReadAt(header[:], 0); err != nil {
-		return 0, series.Errorf(series.CodeDataLoss, "read header of %s file: %v", magic, err)
-	}
-	version, size := binary.LittleEndian.Uint32(header[4:]), int64(binary.LittleEndian.Uint32(header[8:]))
-	if string(header[:4]) != magic || envelopeHeaderBytes+size > fileSize {
-		return 0, series.Errorf(series.CodeDataLoss, "file of %d bytes has magic=%q size=%d, expected magic=%q", fileSize, header[:4], size, magic)
-	}
-	encoded, err := readChecked(file, envelopeHeaderBytes, size, crc32.Checksum(header[:12], castagnoli), binary.LittleEndian.Uint32(header[12:]))
+	encoded, err := readEnvelope(magic, file, fileSize, message)
 	if err != nil {
 		return 0, err
 	}
+	return envelopeHeaderBytes + int64(len(encoded)), nil
+}
+
+// readEnvelope is DecodeEnvelope, but returns the encoded message.
+func readEnvelope(magic string, file io.ReaderAt, fileSize int64, message pb.Message) ([]byte, error) {
+	var header [envelopeHeaderBytes]byte
+	if _, err := file.ReadAt(header[:], 0); err != nil {
+		return nil, series.Errorf(series.CodeDataLoss, "read header of %s file: %v", magic, err)
+	}
+	version, size := binary.LittleEndian.Uint32(header[4:]), int64(binary.LittleEndian.Uint32(header[8:]))
+	if string(header[:4]) != magic || envelopeHeaderBytes+size > fileSize {
+		return nil, series.Errorf(series.CodeDataLoss, "file of %d bytes has magic=%q size=%d, expected magic=%q", fileSize, header[:4], size, magic)
+	}
+	encoded, err := readChecked(file, envelopeHeaderBytes, size, crc32.Checksum(header[:12], castagnoli), binary.LittleEndian.Uint32(header[12:]))
+	if err != nil {
+		return nil, err
+	}
 	if version != formatVersion {
-		return 0, series.Errorf(series.CodeInvalid, "%s file has format version %d, this program supports %d", magic, version, formatVersion)
+		return nil, series.Errorf(series.CodeInvalid, "%s file has format version %d, this program supports %d", magic, version, formatVersion)
 	}
 	if err := pb.Unmarshal(encoded, message); err != nil {
-		return 0, series.Errorf(series.CodeDataLoss, "decode %s file: %v", magic, err)
+		return nil, series.Errorf(series.CodeDataLoss, "decode %s file: %v", magic, err)
 	}
-	return envelopeHeaderBytes + size, nil
+	return encoded, nil
 }
 
 func readBytes(file io.ReaderAt, offset, size int64) ([]byte, error) {

@@ -36,6 +36,8 @@ type Index struct {
 	Journal cluster.JournalID
 	Span    span.Span
 	Outline
+	// Directory is nil in the result of Directory.ReadBlockIndex.
+	Directory *Directory
 	offsets   []int64 // One more element than Coverage.
 	checksums []uint32
 }
@@ -48,17 +50,32 @@ func CompareCoverage(a, b cluster.RangeEpoch) int {
 // ReadIndex reads the header of a segment file of fileSize bytes.
 func ReadIndex(file io.ReaderAt, fileSize int64) (*Index, error) {
 	var header pb.SegmentIndex
-	offset, err := DecodeEnvelope(magic, file, fileSize, &header)
+	encoded, err := readEnvelope(magic, file, fileSize, &header)
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{Journal: cluster.JournalID(header.Journal), Span: span.FromMessage(header.Span),
-		offsets: []int64{offset}, checksums: header.BlockChecksums}
-	index.summaries = decodeSummaries(&header)
+	index, err := makeIndex(&header, envelopeHeaderBytes+int64(len(encoded)))
+	if err != nil {
+		return nil, err
+	}
+	if index.FileSize() != fileSize || index.Span.First == 0 || index.Span.First > index.Span.Last {
+		return nil, series.Errorf(series.CodeDataLoss, "segment file for %v has %d bytes, expected %d", index.Span, fileSize, index.FileSize())
+	}
+	if index.Directory, err = newDirectory(index, encoded); err != nil {
+		return nil, err
+	}
+	return index, nil
+}
+
+// makeIndex takes the offset of the first block of header.
+func makeIndex(header *pb.SegmentIndex, offset int64) (*Index, error) {
 	count := len(header.Ranges)
 	if len(header.Epochs) != count || len(header.BlockSizes) != count || len(header.BlockChecksums) != count {
 		return nil, series.Errorf(series.CodeDataLoss, "segment index has columns of unequal length")
 	}
+	index := &Index{Journal: cluster.JournalID(header.Journal), Span: span.FromMessage(header.Span),
+		offsets: append(make([]int64, 0, count+1), offset), checksums: header.BlockChecksums}
+	index.Coverage, index.summaries = slices.Grow(index.Coverage, count), decodeSummaries(header)
 	for position, size := range header.BlockSizes {
 		index.Coverage = append(index.Coverage, cluster.RangeEpoch{Range: header.Ranges[position], Epoch: header.Epochs[position]})
 		if position > 0 && CompareCoverage(index.Coverage[position-1], index.Coverage[position]) >= 0 {
@@ -66,9 +83,6 @@ func ReadIndex(file io.ReaderAt, fileSize int64) (*Index, error) {
 		}
 		offset += int64(size)
 		index.offsets = append(index.offsets, offset)
-	}
-	if offset != fileSize || index.Span.First == 0 || index.Span.First > index.Span.Last {
-		return nil, series.Errorf(series.CodeDataLoss, "segment file for %v has %d bytes, expected %d", index.Span, fileSize, offset)
 	}
 	return index, nil
 }

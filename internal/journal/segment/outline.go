@@ -53,11 +53,27 @@ func (o *Outline) Covers(key cluster.RangeEpoch) bool {
 
 // GetSummary returns the summary of the block for key, which the segment must cover.
 func (o *Outline) GetSummary(key cluster.RangeEpoch) BlockSummary {
+	position, _ := slices.BinarySearchFunc(o.Coverage, key, CompareCoverage)
+	return o.getSummaryAt(position)
+}
+
+func (o *Outline) getSummaryAt(position int) BlockSummary {
 	if o.summaries == nil {
 		return BlockSummary{Interval: series.AllTime}
 	}
-	position, _ := slices.BinarySearchFunc(o.Coverage, key, CompareCoverage)
 	return o.summaries[position]
+}
+
+// blockOverheadBytes is the memory of a block in an Outline or an Index, apart from its marks.
+const blockOverheadBytes = 80
+
+// MeasureMemory estimates the bytes of o, or of the Index that contains it.
+func (o *Outline) MeasureMemory() int64 {
+	sizeBytes := blockOverheadBytes * (len(o.Coverage) + 2)
+	for _, summary := range o.summaries {
+		sizeBytes += len(summary.Marks)
+	}
+	return int64(sizeBytes)
 }
 
 // The effects of the mutations of a layout on the identity of its streams.

@@ -39,7 +39,7 @@ func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error 
 	isBusy := s.findBusyJournals(now)
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
-			if stored.index != nil {
+			if stored.directory != nil {
 				continue
 			}
 			recordBytes += stored.size
@@ -61,7 +61,7 @@ func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error 
 		// A small segment can wait for its first reader, and so does not delay the backlog of the takeover.
 		if stored.journal.hasEnd && stored.size >= largeSegmentBytes {
 			urgent = append(urgent, rewrite) // Survivors are about to read it.
-		} else if isOld || recordBytes > targetBytes {
+		} else if isOld || recordBytes > targetBytes || s.hasExcessOutlines() {
 			due = append(due, rewrite)
 			recordBytes -= stored.size
 		}
@@ -75,7 +75,7 @@ func (s *Store) findBusyJournals(now time.Time) map[*journal]bool {
 	var totalBytes int64
 	for _, j := range s.journals {
 		for _, stored := range j.segments {
-			if stored.index == nil && now.Sub(stored.firstSeenAt) < busyDuration {
+			if stored.directory == nil && now.Sub(stored.firstSeenAt) < busyDuration {
 				isBusy[j] = isBusy[j] || stored.size >= largeSegmentBytes
 				recentBytes[j] += stored.size
 				totalBytes += stored.size

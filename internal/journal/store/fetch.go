@@ -64,7 +64,7 @@ func (s *Store) collectFacts(request *pb.FetchRequest,
 		if !isRequested(stored.getSpan()) {
 			continue
 		}
-		if stored.index != nil {
+		if stored.directory != nil {
 			files = append(files, stored)
 		}
 		records := slices.DeleteFunc(slices.Clone(stored.records), func(r loggedRecord) bool {

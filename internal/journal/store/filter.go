@@ -83,7 +83,7 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 	defer release()
 	read := &filteredRead{
 		store: s, journal: cluster.JournalID(request.Journal), requested: span.FromMessage(request.Span),
-		key: cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}, filter: filter,
+		key: cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}, filter: filter, needsMarks: request.Filter.SelectsMarks,
 	}
 	err = read.run(ctx, int(min(max(request.Filter.MaxBytes/bytesPerWorker, 1), maxFilterWorkers)))
 	result := new(pb.FilterResult)
@@ -104,10 +104,11 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 
 // filteredRead is one call of FilterSlice.
 type filteredRead struct {
-	store     *Store
-	journal   cluster.JournalID
-	key       cluster.RangeEpoch
-	requested span.Span
+	store      *Store
+	journal    cluster.JournalID
+	key        cluster.RangeEpoch
+	requested  span.Span
+	needsMarks bool
 
 	filterMutex sync.Mutex
 	filter      segment.Filter
@@ -168,14 +169,14 @@ func (r *filteredRead) hasFlushed(sequence uint64) bool {
 func (r *filteredRead) readSegments(ctx context.Context, segments []*storedSegment, workerCount int) error {
 	var covering []*storedSegment
 	var summaries []segment.BlockSummary
+	identities := map[uint64]blockIdentity{}
 	for _, stored := range segments {
-		outline, err := r.store.loadOutline(ctx, stored)
+		summary, isCovered, err := r.loadSummary(ctx, stored, identities)
 		if err != nil {
 			return err
 		}
-		if outline.Covers(r.key) {
-			covering = append(covering, stored)
-			summaries = append(summaries, outline.GetSummary(r.key))
+		if isCovered {
+			covering, summaries = append(covering, stored), append(summaries, summary)
 		}
 	}
 	order := r.filter.OrderBlocks(summaries)
@@ -188,28 +189,60 @@ func (r *filteredRead) readSegments(ctx context.Context, segments []*storedSegme
 	})
 }
 
+// blockIdentity is what segments with one segment.Directory.IdentityDigest have in common for a key.
+type blockIdentity struct {
+	isCovered bool
+	digest    uint64
+}
+
+// loadSummary is Store.loadSummary, but avoids most reads of evicted indexes, because an outage leaves thousands in a slice.
+// It can then return the interval of the whole segment, or omit a block that the filter does not need.
+func (r *filteredRead) loadSummary(ctx context.Context, stored *storedSegment, identities map[uint64]blockIdentity,
+) (_ segment.BlockSummary, isCovered bool, _ error) {
+	r.store.mutex.Lock()
+	directory, isEvicted := stored.directory, stored.isIndexEvicted()
+	r.store.mutex.Unlock()
+	if !isEvicted || r.needsMarks {
+		return r.store.loadSummary(ctx, stored, r.key)
+	}
+	if !r.needsBlock(segment.BlockSummary{Interval: directory.Interval}) {
+		return segment.BlockSummary{}, false, nil
+	}
+	if identity, isKnown := identities[directory.IdentityDigest]; isKnown {
+		return segment.BlockSummary{Interval: directory.Interval, IdentityDigest: identity.digest}, identity.isCovered, nil
+	}
+	summary, isCovered, err := r.store.loadSummary(ctx, stored, r.key)
+	identities[directory.IdentityDigest] = blockIdentity{isCovered, summary.IdentityDigest}
+	return summary, isCovered, err
+}
+
 func (r *filteredRead) readSegment(ctx context.Context, stored *storedSegment) error {
 	s := r.store
 	s.mutex.Lock()
-	index, outline, logged := stored.index, stored.outline, stored.records
+	hasFile, outline, logged, last := stored.directory != nil, stored.outline, stored.records, stored.last
 	isReadable, mayRewrite := stored.isComplete() && !stored.isRemoved, stored.awaitsRewrite()
 	s.mutex.Unlock()
 	if !isReadable {
 		return s.newMissingSegmentError(r.journal, stored.first)
 	}
-	if index == nil {
+	if !hasFile {
 		return r.readRecords(ctx, stored, r.selectRecords(outline, logged), mayRewrite)
+	}
+	located, err := s.locateBlock(stored, r.key, true)
+	index := located.index
+	if err != nil || !index.Covers(r.key) || !r.needsBlock(index.GetSummary(r.key)) {
+		return err
 	}
 	release, err := s.filterTokens.inputs.acquire(ctx, index.BlockSize(r.key))
 	if err != nil {
 		return err
 	}
 	defer release()
-	block, err := s.readBlock(stored, index, r.key, nil)
+	block, err := s.readBlock(stored, located, r.key, nil)
 	if err != nil {
 		return err
 	}
-	return r.addBlock(block, index.Span.Last, index.GetSummary(r.key).IdentityDigest)
+	return r.addBlock(block, last, index.GetSummary(r.key).IdentityDigest)
 }
 
 // readRecords extracts blocks from some records of a segment, in a small fraction of the time of its rewrite.

@@ -56,6 +56,7 @@ func (s *Store) deleteReleased(now time.Time) error {
 
 // deleteFreedSegments leaves the segments in s.removed if it fails, so that the next call deletes them.
 func (s *Store) deleteFreedSegments() error {
+	s.advanceEvictedSegments()
 	freed, removed, version := s.freeReleased()
 	if s.config.BeforeDelete != nil && freed != nil {
 		s.mutex.Lock()
@@ -80,6 +81,10 @@ func (s *Store) deleteFreedSegments() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, stored := range removed {
+		s.releaseOutline(stored)
+		s.segmentBytes -= segmentOverheadBytes
+	}
 	s.removed = slices.Delete(s.removed, 0, len(removed))
 	return nil
 }
@@ -92,7 +97,7 @@ func (s *Store) listOutlineBatches() (batches [][]*storedSegment) {
 	var sizeBytes int64
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
-			if stored.outline != nil || !stored.isComplete() {
+			if stored.isOutlined() || !stored.isComplete() {
 				continue
 			}
 			if sizeBytes >= outlineBatchBytes {
@@ -129,10 +134,13 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 	for _, j := range s.listJournals() {
 		// Backward, because freeing removes the element.
 		for _, stored := range slices.Backward(j.segments) {
-			if stored.outline == nil || released == nil {
+			if !stored.isOutlined() || released == nil {
 				continue
 			}
-			if stored.unreleased = released.SkipReleased(stored.unreleased, stored.last); len(stored.unreleased) == 0 {
+			if !stored.isIndexEvicted() {
+				stored.unreleased = released.SkipReleased(stored.unreleased, stored.last)
+			}
+			if len(stored.unreleased) == 0 {
 				s.addFreed(j, stored.getSpan())
 			}
 		}
@@ -148,7 +156,7 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 func (s *Store) deleteSegment(stored *storedSegment) error {
 	stored.fileMutex.Lock()
 	defer stored.fileMutex.Unlock()
-	if stored.index != nil {
+	if stored.directory != nil {
 		if err := s.directory.Remove(stored.getFileName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

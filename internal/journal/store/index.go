@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"container/list"
 	"maps"
 	"slices"
 
@@ -31,6 +32,12 @@ type journalIndex struct {
 	usedBytes   int64
 	loggedBytes int64 // The part of usedBytes that is in no segment file.
 	memoryBytes int64 // The records in Store.queue, and the cached ones of segments.
+
+	// cachedIndexes has the segments whose index is in memory, oldest first.
+	cachedIndexes               list.List
+	indexBytes, indexLimitBytes int64
+	outlineBytes                int64 // Of the segments without a file.
+	segmentBytes                int64 // What stays in memory for each segment until its deletion.
 }
 
 // getJournal returns the journal, and creates it if necessary.
@@ -52,6 +59,7 @@ func (x *journalIndex) getSegment(j *journal, first uint64) *storedSegment {
 		newMutex := x.scheduler.NewMutex
 		added := &storedSegment{journal: j, first: first, fileMutex: newMutex(), outlineMutex: newMutex()}
 		j.segments = slices.Insert(j.segments, position, added)
+		x.segmentBytes += segmentOverheadBytes
 	}
 	return j.segments[position]
 }
@@ -62,7 +70,7 @@ func (x *journalIndex) addRecord(j *journal, record *pb.Record, logged loggedRec
 		return false
 	}
 	stored := x.getSegment(j, record.Segment)
-	if stored.index != nil {
+	if stored.directory != nil {
 		return false // A seal ended the segment before this record.
 	}
 	j.known.Add(span.Span{First: record.Sequence, Last: record.Sequence})
@@ -81,14 +89,29 @@ func (x *journalIndex) addRecord(j *journal, record *pb.Record, logged loggedRec
 // addFile indexes a durable segment file, which replaces the segment's records.
 func (x *journalIndex) addFile(stored *storedSegment, index *segment.Index) {
 	x.releaseRecords(stored, 0, len(stored.records))
-	stored.index, stored.last, stored.isDamaged = index, index.Span.Last, false
-	if stored.outline == nil {
+	if !stored.isOutlined() {
 		stored.unreleased = index.Coverage
+	} else if len(stored.unreleased) > 0 {
+		stored.unreleased = skipKeysBefore(index.Coverage, stored.unreleased[0])
 	}
-	stored.outline = &index.Outline
+	unreleased := stored.unreleased
+	x.releaseOutline(stored)
+	stored.directory, stored.unreleased, stored.last, stored.isDamaged = index.Directory, unreleased, index.Span.Last, false
+	x.segmentBytes += stored.directory.MeasureMemory()
+	x.cacheIndex(stored, index)
 	x.resize(stored, index.FileSize())
 	stored.journal.known.Add(index.Span)
 	stored.journal.commit = max(stored.journal.commit, index.Span.Last)
+}
+
+// releaseOutline ends the accounting of the outline, the index and the directory of stored.
+func (x *journalIndex) releaseOutline(stored *storedSegment) {
+	x.evictIndex(stored)
+	x.outlineBytes -= stored.outlineBytes
+	stored.outlineBytes = 0
+	if stored.directory != nil {
+		x.segmentBytes -= stored.directory.MeasureMemory()
+	}
 }
 
 // addFreed records that every range has released the whole segments in freed.
@@ -116,7 +139,7 @@ func (x *journalIndex) setEnd(j *journal, end uint64) {
 	j.hasEnd, j.end, j.commit, j.abstains = true, end, end, false
 	start, _ := j.searchSegments(end + 1)
 	x.removeSegments(j, start, len(j.segments))
-	if start == 0 || j.segments[start-1].index != nil {
+	if start == 0 || j.segments[start-1].directory != nil {
 		return
 	}
 	stored := j.segments[start-1]

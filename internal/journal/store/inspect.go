@@ -27,19 +27,14 @@ func (r *Recovery) CheckComplete() error { return r.store.log.CheckComplete() }
 
 func (r *Recovery) inspectJournal(j *journal) *pb.JournalInventory {
 	inventory := &pb.JournalInventory{Journal: uint64(j.id), Known: j.known.ToMessages(), Commit: j.commit, Tail: j.listTail()}
-	isCovered := map[cluster.RangeEpoch]bool{}
-	maps.Copy(isCovered, r.loggedCoverage[j])
 	for _, stored := range j.segments {
-		if stored.index == nil {
+		if stored.directory == nil {
 			inventory.Logged = append(inventory.Logged, stored.getSpan().ToMessage())
 			continue
 		}
-		inventory.LastInFile = stored.index.Span.Last
-		for _, key := range stored.index.Coverage {
-			isCovered[key] = true
-		}
+		inventory.LastInFile = stored.last
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(isCovered), segment.CompareCoverage) {
+	for _, key := range slices.SortedFunc(maps.Keys(r.coverage[j]), segment.CompareCoverage) {
 		inventory.Ranges, inventory.Epochs = append(inventory.Ranges, key.Range), append(inventory.Epochs, key.Epoch)
 	}
 	return inventory

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,7 +56,11 @@ type storedSegment struct {
 	// refusedFileBytes is the size of that file if only space was lacking. isOversized then ends once it fits.
 	refusedFileBytes int64
 
-	index       *segment.Index
+	directory *segment.Directory // Nil until the segment has a file.
+	// index is that of the file while it is in journalIndex.cachedIndexes, at cacheElement.
+	index        *segment.Index
+	cacheElement *list.Element
+
 	isDamaged   bool
 	scrubNumber int64 // The value of Store.scrubCount when the file was last verified.
 	// fileMutex is held while the file is written. It precedes the store's mutex.
@@ -63,7 +68,11 @@ type storedSegment struct {
 	// pausedBuilder is the work of a background rewrite that waits for admission. A reader can finish it.
 	pausedBuilder atomic.Pointer[segment.FileBuilder]
 
-	outline    *segment.Outline // Nil until it is computed, for which the segment must be complete.
+	// outline is nil until it is computed, for which the segment must be complete, and after the eviction of index.
+	outline *segment.Outline
+	// outlineBytes is the memory of outline while the segment has no file.
+	outlineBytes int64
+	// unreleased is the coverage from its first unreleased range on. After the eviction of index, it is only that range.
 	unreleased []cluster.RangeEpoch
 	isRemoved  bool
 
@@ -75,8 +84,11 @@ type storedSegment struct {
 
 // isComplete reports whether the segment is closed, committed and wholly present.
 func (s *storedSegment) isComplete() bool {
-	return s.index != nil || (s.last != 0 && s.last <= s.journal.commit && uint64(len(s.records)) == s.last-s.first+1)
+	return s.directory != nil || (s.last != 0 && s.last <= s.journal.commit && uint64(len(s.records)) == s.last-s.first+1)
 }
+
+// isOutlined reports whether the coverage of the segment is known.
+func (s *storedSegment) isOutlined() bool { return s.outline != nil || s.directory != nil }
 
 func (s *storedSegment) getSpan() span.Span {
 	if s.last == 0 && len(s.records) > 0 {

@@ -17,12 +17,15 @@ const (
 	DefaultProcessMemoryBytes = 2 << 30
 	// recordOverheadBytes is the memory of a record besides its body.
 	recordOverheadBytes = 160
+	// segmentOverheadBytes is the memory of a storedSegment and its mutexes.
+	segmentOverheadBytes  = 768
+	minSegmentMemoryBytes = 64 << 20
 	// Writers wait for evictions, so those get more than one thread's share of a busy host.
 	maxConcurrentEvictions = 4
 )
 
 // GetRecordMemoryLimit returns the Config.MemoryLimitBytes of a process of
-// processBytes. It leaves half to rewrites, reads and the garbage collector.
+// processBytes. It leaves half to indexes, rewrites, reads and the garbage collector.
 func GetRecordMemoryLimit(processBytes int64) int64 { return processBytes / 2 / 5 * 4 }
 
 // loggedRecord is a record in the shared log.

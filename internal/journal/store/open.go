@@ -42,13 +42,14 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 func newStore(directory vfs.FS, config Config) *Store {
 	s := &Store{directory: directory, config: config}
 	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, GetRecordMemoryLimit(DefaultProcessMemoryBytes))
+	s.config.SegmentMemoryLimitBytes = cmp.Or(s.config.SegmentMemoryLimitBytes, max(s.config.MemoryLimitBytes/3, minSegmentMemoryBytes))
 	s.decodeTokens = s.config.Scheduler.NewSemaphore(getDecodeLimit(config.ProcessorCount))
 	s.filterTokens = newFilterTokens(s.config.Scheduler)
 	s.responseMemory = budget.NewPool(s.config.Scheduler, responseMemoryConfig)
 	s.overdueRewriteMutex = s.config.Scheduler.NewMutex()
 	s.compactionMutex = s.config.Scheduler.NewMutex()
 	s.syncMutex = s.config.Scheduler.NewMutex()
-	s.journalIndex = journalIndex{scheduler: config.Scheduler, journals: map[cluster.JournalID]*journal{}}
+	s.journalIndex = journalIndex{scheduler: config.Scheduler, journals: map[cluster.JournalID]*journal{}, indexLimitBytes: s.config.MemoryLimitBytes / 4}
 	return s
 }
 

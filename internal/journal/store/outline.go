@@ -11,15 +11,16 @@ import (
 )
 
 // loadOutline returns the outline of a segment that has been complete, and computes it if necessary.
+// The result is nil if the segment has a file whose index is evicted.
 func (s *Store) loadOutline(ctx context.Context, stored *storedSegment) (*segment.Outline, error) {
 	if !stored.outlineMutex.LockUnlessDone(ctx) {
 		return nil, ctx.Err()
 	}
 	defer stored.outlineMutex.Unlock()
 	s.mutex.Lock()
-	outline, logged, isComplete := stored.outline, stored.records, stored.isComplete()
+	outline, logged, isComplete, isOutlined := stored.outline, stored.records, stored.isComplete(), stored.isOutlined()
 	s.mutex.Unlock()
-	if outline != nil {
+	if isOutlined {
 		return outline, nil
 	}
 	if !isComplete {
@@ -42,8 +43,12 @@ func (s *Store) loadOutline(ctx context.Context, stored *storedSegment) (*segmen
 	*builder = segment.OutlineBuilder{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stored.outline == nil {
+	if !stored.isOutlined() {
 		stored.outline, stored.unreleased = outline, outline.Coverage
+		if !stored.isRemoved {
+			stored.outlineBytes = outline.MeasureMemory()
+			s.outlineBytes += stored.outlineBytes
+		}
 	}
 	return stored.outline, nil
 }
@@ -81,7 +86,7 @@ func (s *Store) extendOutline(stored *storedSegment) {
 func (s *Store) listCachedRecords(stored *storedSegment, skippedCount int) (records []*pb.Record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := skippedCount; stored.outline == nil && index < len(stored.records); index++ {
+	for index := skippedCount; !stored.isOutlined() && index < len(stored.records); index++ {
 		logged := stored.records[index]
 		if logged.cached == nil || logged.sequence != stored.first+uint64(index) || logged.sequence > stored.journal.commit {
 			break

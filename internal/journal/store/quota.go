@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -57,6 +58,7 @@ func (s *Store) updateQuota() error {
 	s.diskBytes = storedBytes + freeBytes
 	s.diskReserveBytes = min(max(min(capacity, dataBytes)/4, minReserveBytes), maxReserveBytes)
 	s.quotaBytes = max(min(dataBytes, capacity-s.diskReserveBytes), 0)
+	s.quotaBytes = min(s.quotaBytes, s.getMemoryQuotaBytes())
 	s.maxStoredBytes = directoryBytes - directoryReserve/2
 	s.directoryLimitBytes = min(s.maxStoredBytes, s.getDiskLimitBytes())
 	s.rewriteReserveBytes = max(s.maxStoredBytes/rewriteReserveDivisor, s.sumLargestLoggedSegments())
@@ -78,6 +80,15 @@ func (s *Store) NeedsSpaceReserve() bool {
 }
 
 // The remaining methods require the mutex.
+
+// getMemoryQuotaBytes returns the usage at which segments of the present mean size would reach Config.SegmentMemoryLimitBytes.
+// That is no limit below half of it, where a few small segments would give a wrong estimate.
+func (s *Store) getMemoryQuotaBytes() int64 {
+	if s.segmentBytes <= s.config.SegmentMemoryLimitBytes/2 {
+		return math.MaxInt64
+	}
+	return int64(float64(s.usedBytes) * float64(s.config.SegmentMemoryLimitBytes) / float64(s.segmentBytes))
+}
 
 func (s *Store) getStoredBytes() int64 { return s.usedBytes - s.loggedBytes + s.log.SizeBytes() }
 
@@ -105,7 +116,7 @@ func (s *Store) sumLargestLoggedSegments() (sizeBytes int64) {
 	for _, j := range s.journals {
 		var largestBytes int64
 		for _, stored := range j.segments {
-			if stored.index == nil {
+			if stored.directory == nil {
 				largestBytes = max(largestBytes, stored.size)
 			}
 		}
@@ -139,9 +150,15 @@ func (s *Store) getExcessLogBytes() int64 {
 	return min(s.directoryLimitBytes/4, maxHeadroomBytes) - s.getDirectoryFreeBytes()
 }
 
+// hasExcessOutlines reports whether rewrites should not wait, because only a segment with a file can drop its outline.
+func (s *Store) hasExcessOutlines() bool { return s.outlineBytes > s.config.SegmentMemoryLimitBytes/2 }
+
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
 	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, protocol.MaxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
+	if s.hasExcessOutlines() {
+		freeBytes = min(freeBytes, s.config.SegmentMemoryLimitBytes-s.outlineBytes)
+	}
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
 		FreeMemoryBytes: freeBytes, DirectoryPercent: int64(100 * s.getDirectoryUtilization())}
 }

@@ -79,11 +79,11 @@ func (s *Store) readNext(ctx context.Context, id cluster.JournalID, key cluster.
 	}
 	freed, isFreed := j.freed.Find(remaining.First)
 	stored := j.findSegment(remaining.First)
-	var index *segment.Index
 	var records []loggedRecord
-	var isOversized bool
+	var hasFile, isOversized bool
 	if stored != nil {
-		index, records, isOversized = stored.index, stored.records, stored.isOversized
+		hasFile, records, isOversized = stored.directory != nil, stored.records, stored.isOversized
+		last = min(stored.last, remaining.Last)
 	}
 	s.mutex.Unlock()
 
@@ -92,33 +92,33 @@ func (s *Store) readNext(ctx context.Context, id cluster.JournalID, key cluster.
 		return nil, "", min(freed.Last, remaining.Last), false, nil
 	case stored == nil:
 		return nil, "", 0, false, s.newMissingSegmentError(id, remaining.First)
-	case index == nil && isOversized:
-		outline, err := s.loadOutline(ctx, stored)
+	case !hasFile && isOversized:
+		summary, _, err := s.loadSummary(ctx, stored, key)
 		if err != nil {
 			return nil, "", 0, false, err
-		}
-		if outline.Covers(key) {
-			marks = outline.GetSummary(key).Marks
 		}
 		if err := sender.reserveBlock(ctx, segment.MaxPartBytes); err != nil {
 			return nil, "", 0, false, err
 		}
 		block, last, err = s.extractBlock(ctx, stored, records, key, remaining)
-		return block, marks, last, true, err
-	case index == nil:
+		return block, summary.Marks, last, true, err
+	case !hasFile:
 		if err := s.rewriteForRead(ctx, stored, remaining.Last); err != nil {
 			return nil, "", 0, false, err
 		}
 		block, marks, last, _, err = s.readNext(ctx, id, key, remaining, sender)
 		return block, marks, last, true, err
-	case !index.Covers(key):
-		return nil, "", min(index.Span.Last, remaining.Last), false, nil
+	}
+	located, err := s.locateBlock(stored, key, true)
+	index := located.index
+	if err != nil || !index.Covers(key) {
+		return nil, "", last, false, err
 	}
 	if err := sender.reserveBlock(ctx, index.BlockSize(key)); err != nil {
 		return nil, "", 0, false, err
 	}
-	block, err = s.readBlock(stored, index, key, sender.makePartWriter(index.BlockSize(key)))
-	return block, index.GetSummary(key).Marks, min(index.Span.Last, remaining.Last), false, err
+	block, err = s.readBlock(stored, located, key, sender.makePartWriter(index.BlockSize(key)))
+	return block, index.GetSummary(key).Marks, last, false, err
 }
 
 // findSliceJournal returns the journal of a pending slice, whose span is committed. It requires the mutex.
@@ -138,12 +138,15 @@ func (s *Store) newMissingSegmentError(id cluster.JournalID, sequence uint64) er
 
 // readBlock is segment.Index.ReadBlockInParts for the file of stored.
 func (s *Store) readBlock(
-	stored *storedSegment, index *segment.Index, key cluster.RangeEpoch, writePart func([]byte) error,
+	stored *storedSegment, located locatedBlock, key cluster.RangeEpoch, writePart func([]byte) error,
 ) (block []byte, _ error) {
+	if located.prefetched != nil {
+		return located.prefetched, nil
+	}
 	file, err := s.directory.Open(stored.getFileName())
 	if err == nil {
 		defer file.Close()
-		block, err = index.ReadBlockInParts(file, key, writePart)
+		block, err = located.index.ReadBlockInParts(file, key, writePart)
 	}
 	if errors.Is(err, segment.ErrOutput) {
 		return nil, series.AsError(err)

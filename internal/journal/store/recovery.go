@@ -19,16 +19,23 @@ const maxConcurrentIndexReads = 16
 // Recovery holds every journal on a disk, whether or not any state of the config store knows it.
 type Recovery struct {
 	store *Store
-	// loggedCoverage has the ranges of the records that are in no segment file.
-	loggedCoverage map[*journal]map[cluster.RangeEpoch]bool
-	// coverageError is the error of a record that loggedCoverage omits.
+	// coverage has the ranges of the records and segment files of each journal.
+	coverage map[*journal]map[cluster.RangeEpoch]bool
+	// coveredDigests has the segment.Directory.IdentityDigest of the files that coverage includes.
+	coveredDigests map[journalDigest]bool
+	// coverageError is the error of a record that coverage omits.
 	coverageError error
+}
+
+type journalDigest struct {
+	journal *journal
+	digest  uint64
 }
 
 // Recover reads a disk that no Store has open. Damaged data is skipped, and is then missing until repair.
 // The replica counts in no quorum meanwhile, so it reads the log once, and decodes and copies little of it.
 func Recover(directory vfs.FS, config Config) (*Recovery, error) {
-	r := &Recovery{store: newStore(directory, config), loggedCoverage: map[*journal]map[cluster.RangeEpoch]bool{}}
+	r := &Recovery{store: newStore(directory, config), coverage: map[*journal]map[cluster.RangeEpoch]bool{}, coveredDigests: map[journalDigest]bool{}}
 	// After a process crash, a rename may be only in the page cache.
 	steps := []func() error{directory.SyncDirectory, r.restoreFreed, r.restoreSegments, r.restoreLog, r.loadTails, r.store.updateQuota}
 	for _, step := range steps {
@@ -111,6 +118,12 @@ func (r *Recovery) addFileUnlessFreed(index *segment.Index) (isAdded bool) {
 		return false
 	}
 	s.addFile(s.getSegment(j, index.Span.First), index)
+	if digest := (journalDigest{j, index.Directory.IdentityDigest}); !r.coveredDigests[digest] {
+		r.coveredDigests[digest] = true
+		for _, key := range index.Coverage {
+			r.addCoverage(j, key)
+		}
+	}
 	return true
 }
 

@@ -36,20 +36,18 @@ func (r *Recovery) restoreRecord(message *pb.ReplicationEntry, entry sharedlog.E
 		r.coverageError = fmt.Errorf("decode record %d of journal %v: %w", message.Record.Sequence, j.id, layoutError)
 	}
 	for _, layout := range layouts {
-		r.addCoverage(j, layout)
+		for _, column := range layout.Columns {
+			r.addCoverage(j, cluster.RangeEpoch{Range: column.Range, Epoch: column.Epoch})
+		}
 	}
 	return true
 }
 
-func (r *Recovery) addCoverage(j *journal, layout *pb.Layout) {
-	coverage := r.loggedCoverage[j]
-	if coverage == nil {
-		coverage = map[cluster.RangeEpoch]bool{}
-		r.loggedCoverage[j] = coverage
+func (r *Recovery) addCoverage(j *journal, key cluster.RangeEpoch) {
+	if r.coverage[j] == nil {
+		r.coverage[j] = map[cluster.RangeEpoch]bool{}
 	}
-	for _, column := range layout.Columns {
-		coverage[cluster.RangeEpoch{Range: column.Range, Epoch: column.Epoch}] = true
-	}
+	r.coverage[j][key] = true
 }
 
 // loadTails reads the uncommitted records, which a seal needs in memory.

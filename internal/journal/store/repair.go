@@ -157,7 +157,7 @@ func (r *Repair) installSegment(j *journal, index *segment.Index, publish func(n
 	stored.fileMutex.Lock()
 	defer stored.fileMutex.Unlock()
 	r.store.mutex.Lock()
-	isNeeded := !stored.isRemoved && (stored.index == nil || stored.isDamaged)
+	isNeeded := !stored.isRemoved && (stored.directory == nil || stored.isDamaged)
 	r.store.mutex.Unlock()
 	if !isNeeded {
 		return nil
@@ -223,7 +223,7 @@ func (s *Store) Scrub() int64 {
 	var oldest *storedSegment
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
-			if stored.index != nil && (oldest == nil || stored.scrubNumber < oldest.scrubNumber) {
+			if stored.directory != nil && (oldest == nil || stored.scrubNumber < oldest.scrubNumber) {
 				oldest = stored
 			}
 		}

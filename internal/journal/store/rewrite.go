@@ -34,7 +34,7 @@ func getDecodeLimit(processorCount int) int {
 }
 
 func (s *storedSegment) awaitsRewrite() bool {
-	return s.index == nil && !s.isOversized && s.isComplete()
+	return s.directory == nil && !s.isOversized && s.isComplete()
 }
 
 // rewriteForRead is rewrite for a reader that needs the records up to last. All

@@ -37,7 +37,11 @@ type Config struct {
 	QuotaBytes int64
 	// MemoryLimitBytes bounds the records in memory. They are evicted above half of it, writers wait
 	// at it, and the replica refuses appends at 5/4 of it. Zero suits DefaultProcessMemoryBytes.
+	// The indexes of segment files take up to a further quarter of it.
 	MemoryLimitBytes int64
+	// SegmentMemoryLimitBytes bounds what stays in memory for each segment, by lowering the quota. Separately, writers wait
+	// while the outlines of the segments without a file exceed it. Zero means a third of MemoryLimitBytes.
+	SegmentMemoryLimitBytes int64
 	// LogFileBytes is the size of one file of the shared log.
 	LogFileBytes int64
 	// ProcessorCount, if not zero, bounds the concurrent rewrites.
