@@ -48,7 +48,7 @@ func TestPartitionsCoverEachRangeAndTimeOnce(t *testing.T) {
 		loads := make([]rangeLoad, 1+random.IntN(8))
 		for index := range loads {
 			if index == len(loads)/2 || random.IntN(2) == 0 {
-				loads[index] = rangeLoad{make([]series.Stream, 1), float64(random.IntN(100))}
+				loads[index] = rangeLoad{streams: make([]series.Stream, 1), rowCount: float64(random.IntN(100))}
 			}
 		}
 		interval, step := series.Interval{Start: -random.Int64N(50), End: 1 + random.Int64N(50)}, 1+random.Uint64N(9)
@@ -67,6 +67,34 @@ func TestPartitionsCoverEachRangeAndTimeOnce(t *testing.T) {
 			}
 		}
 		require.Equal(t, len(loads), nextRange)
+	}
+}
+
+func TestPartitionsOfListedStreamsHaveBoundedLists(t *testing.T) {
+	for _, c := range []struct{ streamCount, rowCount, partitionRows int }{{1500, 2400, 50}, {25_000, 1, DefaultPartitionRows}} {
+		var load rangeLoad
+		for index := range c.streamCount {
+			stream := series.Named(fmt.Sprintf("north-substation-7::feeder-%d/pmu/channel.magnitude", index))
+			load.streams, load.listedRowCounts = append(load.streams, stream), append(load.listedRowCounts, float64(c.rowCount))
+			load.rowCount, load.listedBytes = load.rowCount+float64(c.rowCount), load.listedBytes+measureListedName(stream.Name)
+		}
+		partitions, err := divideLoads([]rangeLoad{load}, series.Interval{End: 1e9}, 1, float64(c.partitionRows))
+		require.NoError(t, err)
+		totalBytes, nextTimes := 0, map[series.StreamID]int64{}
+		for _, partition := range partitions {
+			listBytes := 0
+			for _, stream := range partition.Streams {
+				require.Equal(t, nextTimes[stream.ID], partition.Interval.Start)
+				nextTimes[stream.ID], listBytes = partition.Interval.End, listBytes+measureListedName(stream.Name)
+			}
+			totalBytes += listBytes
+			require.LessOrEqual(t, listBytes, maxListedBytes)
+			require.LessOrEqual(t, totalBytes, targetListedBytes+load.listedBytes)
+			require.LessOrEqual(t, partition.EstimatedRowCount, uint64(c.partitionRows))
+		}
+		for _, stream := range load.streams {
+			require.EqualValues(t, 1e9, nextTimes[stream.ID])
+		}
 	}
 }
 

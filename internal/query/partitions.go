@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math"
+	"net/url"
 
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/internal/query/source"
@@ -18,22 +19,32 @@ const (
 	sampledStreamCount = 1024
 	// maxPartitionStreams leaves room for streams that are created after the plan.
 	maxPartitionStreams = MaxSelectedStreams / 2
+	// The query of a partition lists its streams, unless a filter selects them. All lists together have about
+	// targetListedBytes, and one has at most maxListedBytes, which is half of what a server accepts in a URL.
+	targetListedBytes = 16 << 20
+	maxListedBytes    = 512 << 10
 )
 
 // Partition is the selected streams of some ranges, in an interval.
 type Partition struct {
+	// Ranges is valid only for a selection with a filter.
 	Ranges   source.RangeSpan
 	Interval series.Interval
-	// Streams has those that were selected when the partition was planned. The partitions of one span share it.
+	// Streams has those that were selected when the partition was planned. Consecutive partitions that differ only in time share it.
 	Streams           []series.Stream
 	EstimatedRowCount uint64
 }
 
-// rangeLoad is what a selection has in one range.
+// rangeLoad is what a selection has in one range, or in a part of it.
 type rangeLoad struct {
 	streams  []series.Stream
 	rowCount float64
+	// listedRowCounts and listedBytes are set only for listed streams. They are the rows of each, and the size of all names in a URL.
+	listedRowCounts []float64
+	listedBytes     int
 }
+
+func measureListedName(name string) int { return len("&stream=") + len(url.QueryEscape(name)) }
 
 // PlanPartitions divides the points, or the windows, that plan selects into disjoint partitions of about rowCount rows. They cover
 // every range, unless the result is empty. A stream is divided in time only if its range is too large, and then between its windows.
@@ -111,23 +122,53 @@ func (e *Executor) addLoads(ctx context.Context, plan *Plan, streams []series.St
 		if plan.Selection.Filter != nil && e.Memory != nil {
 			stream = series.Stream{ID: stream.ID} // The memory of its metadata is released.
 		}
+		if plan.Selection.Filter == nil {
+			load.listedRowCounts, load.listedBytes = append(load.listedRowCounts, rowCount), load.listedBytes+measureListedName(stream.Name)
+		}
 		load.streams, load.rowCount = append(load.streams, stream), load.rowCount+rowCount
 	}
 	return nil
 }
 
+// splitLongLists divides the loads whose lists are so long that each slice of time cannot repeat them. It returns the size of the longest list to permit.
+func splitLongLists(loads []rangeLoad, targetRowCount float64) (parts []rangeLoad, limitBytes int) {
+	partitionCount := 1.0
+	for _, load := range loads {
+		partitionCount += load.rowCount / targetRowCount
+	}
+	limitBytes = min(int(targetListedBytes/partitionCount), maxListedBytes)
+	for _, load := range loads {
+		if load.listedBytes <= limitBytes {
+			parts = append(parts, load)
+			continue
+		}
+		var part rangeLoad
+		for index, stream := range load.streams {
+			nameBytes := measureListedName(stream.Name)
+			if len(part.streams) > 0 && part.listedBytes+nameBytes > limitBytes {
+				parts, part = append(parts, part), rangeLoad{}
+			}
+			part = rangeLoad{streams: append(part.streams, stream), rowCount: part.rowCount + load.listedRowCounts[index], listedBytes: part.listedBytes + nameBytes}
+		}
+		parts = append(parts, part)
+	}
+	return parts, limitBytes
+}
+
 // divideLoads cuts interval only at multiples of step from its start.
 func divideLoads(loads []rangeLoad, interval series.Interval, step uint64, targetRowCount float64) (partitions []Partition, _ error) {
 	stepCount := (uint64(interval.End-interval.Start)-1)/step + 1
+	loads, listLimitBytes := splitLongLists(loads, targetRowCount)
 	for start, end := 0, 0; start < len(loads); start = end {
 		var total rangeLoad
 		for ; end < len(loads); end++ {
 			next := loads[end]
-			isFull := total.rowCount+next.rowCount > targetRowCount || len(total.streams)+len(next.streams) > maxPartitionStreams
+			isFull := total.rowCount+next.rowCount > targetRowCount || len(total.streams)+len(next.streams) > maxPartitionStreams ||
+				total.listedBytes+next.listedBytes > listLimitBytes
 			if isFull && len(total.streams) > 0 && len(next.streams) > 0 {
 				break
 			}
-			total = rangeLoad{append(total.streams, next.streams...), total.rowCount + next.rowCount}
+			total = rangeLoad{streams: append(total.streams, next.streams...), rowCount: total.rowCount + next.rowCount, listedBytes: total.listedBytes + next.listedBytes}
 		}
 		sliceCount := min(max(math.Ceil(total.rowCount/targetRowCount), 1), float64(stepCount))
 		if float64(len(partitions))+sliceCount > MaxPartitionCount {

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -19,7 +20,13 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const defaultScanLifetime = 6 * time.Hour
+const (
+	defaultScanLifetime = 6 * time.Hour
+	// maxPathBytes bounds the paths of all partitions, each of which repeats the parameters of the scan.
+	maxPathBytes = 64 << 20
+	// partitionBytes is the memory of a partition, apart from its path.
+	partitionBytes = 256
+)
 
 // ScanParameters are those of a scan. Each partition repeats those in partitionParameters.
 var (
@@ -129,20 +136,32 @@ func (r *Request) planScan(ctx context.Context, plan *query.Plan, rowCount int) 
 	if err == nil {
 		err = executor.CheckExpiry(ctx)
 	}
+	if err != nil {
+		return scan, err
+	}
 	scan.Partitions = make([]ScanPartition, len(partitions))
+	pathBytes := 0
 	for index, partition := range partitions {
+		path := r.formatPartitionPath(plan, partition)
+		if pathBytes += len(path); pathBytes > maxPathBytes {
+			return Scan{}, series.Errorf(series.CodeTooLarge, "the paths of %d partitions exceed %d bytes; use a higher partition_rows, a shorter interval or shorter parameters",
+				len(partitions), maxPathBytes)
+		}
+		if err := cmp.Or(ctx.Err(), executor.ReserveMemory(ctx, partitionBytes+len(path))); err != nil {
+			return Scan{}, err
+		}
 		scan.Partitions[index] = ScanPartition{
-			Path: r.formatPartitionPath(plan, partition), Start: partition.Interval.Start, End: partition.Interval.End,
+			Path: path, Start: partition.Interval.Start, End: partition.Interval.End,
 			StreamCount: len(partition.Streams), EstimatedRowCount: partition.EstimatedRowCount,
 		}
-		if index > 0 && partition.Ranges == partitions[index-1].Ranges {
+		if index > 0 && partition.Streams[0].ID == partitions[index-1].Streams[0].ID {
 			scan.Partitions[index].Owner = scan.Partitions[index-1].Owner
 		} else {
 			scan.Partitions[index].Owner, scan.streams = r.findMainOwner(partition.Streams), append(scan.streams, partition.Streams...)
 		}
 	}
 	scan.StreamCount = len(scan.streams)
-	return scan, err
+	return scan, nil
 }
 
 func (r *Request) findMainOwner(streams []series.Stream) (address string) {

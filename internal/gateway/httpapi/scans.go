@@ -26,7 +26,7 @@ func (a *api) handleCreateScan(response http.ResponseWriter, request *http.Reque
 	}
 	scan, err := (&export.Request{Client: a.client, Parameters: request.Form, Memory: memory, ReportWarning: reportWarning}).CreateScan(request.Context())
 	if err == nil {
-		httpreply.WriteJSON(response, http.StatusOK, scan)
+		httpreply.WriteJSON(&leasedResponse{response, memory.Required}, http.StatusOK, scan)
 	}
 	return err
 }
