@@ -3,7 +3,9 @@ package signin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -44,10 +46,37 @@ func (p *Provider) newOAuthConfig(redirectURL string) (*oauth2.Config, error) {
 		ClientID: p.clientID, ClientSecret: p.clientSecret, Endpoint: provider.Endpoint(), RedirectURL: redirectURL,
 		Scopes: append([]string{oidc.ScopeOpenID}, groups.RequestedScopes...),
 	}
-	if p.clientSecret == "" {
+	// The library's own detection would send a refused code twice, which RFC 6749, 4.1.2 forbids.
+	config.Endpoint.AuthStyle = oauth2.AuthStyleInHeader
+	if p.clientSecret == "" || !acceptsSecretInHeader(provider) {
 		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
 	return config, nil
+}
+
+// acceptsSecretInHeader is true by default, as OpenID Connect Discovery specifies.
+func acceptsSecretInHeader(provider *oidc.Provider) bool {
+	var metadata struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	return provider.Claims(&metadata) != nil || slices.Contains(metadata.Methods, "client_secret_basic") || !slices.Contains(metadata.Methods, "client_secret_post")
+}
+
+// exchangeCode repeats the request only if the provider has not authenticated the client, which can be registered for the secret in the form.
+func exchangeCode(ctx context.Context, config *oauth2.Config, code, verifier string) (*oauth2.Token, error) {
+	tokens, err := config.Exchange(ctx, code, oauth2.VerifierOption(verifier))
+	refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err)
+	if isRefused && config.Endpoint.AuthStyle == oauth2.AuthStyleInHeader &&
+		(refusal.ErrorCode == "invalid_client" || refusal.Response.StatusCode == http.StatusUnauthorized) {
+		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+		if tokens, retryError := config.Exchange(ctx, code, oauth2.VerifierOption(verifier)); retryError == nil {
+			return tokens, nil
+		} else if other, _ := errors.AsType[*oauth2.RetrieveError](retryError); other != nil && other.ErrorCode != refusal.ErrorCode {
+			return nil, &oauth2.RetrieveError{Response: other.Response, ErrorCode: other.ErrorCode,
+				ErrorDescription: fmt.Sprintf("%.100s; with the secret in the header: %s: %s", other.ErrorDescription, refusal.ErrorCode, refusal.ErrorDescription)}
+		}
+	}
+	return tokens, err
 }
 
 // describeAuthorization returns the URL to which the page adds its state, its challenge and its own URL.
@@ -78,7 +107,7 @@ func (p *Provider) redeemCode(request *http.Request) (map[string]string, error) 
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), providerTimeout)
 	defer cancel()
-	tokens, err := config.Exchange(ctx, request.PostFormValue("code"), oauth2.VerifierOption(request.PostFormValue("code_verifier")))
+	tokens, err := exchangeCode(ctx, config, request.PostFormValue("code"), request.PostFormValue("code_verifier"))
 	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" {
 		return nil, series.Errorf(series.CodeUnauthorized, "the provider has refused the sign-in: %.64s: %.256s", refusal.ErrorCode, refusal.ErrorDescription)
 	}

@@ -5,6 +5,7 @@ package signin
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,7 +27,7 @@ import (
 
 const (
 	providerTimeout = 10 * time.Second
-	// Each discovery discards the cached keys, so a key that the provider has withdrawn lasts at most discoveryInterval.
+	// Each discovery replaces the cached keys, so a key that the provider has withdrawn lasts at most discoveryInterval.
 	discoveryInterval   = 15 * time.Minute
 	discoveryRetryDelay = 2 * time.Second
 	// Anyone can send a token with an unknown key or a false code, so these limit a node's requests to the provider in each second.
@@ -100,10 +101,31 @@ func (t pacedTransport) RoundTrip(request *http.Request) (*http.Response, error)
 	return http.DefaultTransport.RoundTrip(request)
 }
 
+// discover returns a provider that has fetched its keys, so that it needs no request if the provider fails later.
+func (p *Provider) discover(ctx context.Context) (*oidc.Provider, error) {
+	provider, err := oidc.NewProvider(ctx, p.issuer)
+	if err != nil {
+		return nil, err
+	}
+	// The library fetches keys only for a token that it cannot verify.
+	encode := base64.RawURLEncoding.EncodeToString
+	unsigned := encode([]byte(`{"alg":"RS256"}`)) + "." + encode([]byte("{}")) + "."
+	verifier := provider.Verifier(&oidc.Config{SupportedSigningAlgs: []string{oidc.RS256}, SkipClientIDCheck: true, SkipIssuerCheck: true, SkipExpiryCheck: true})
+	if _, err := verifier.Verify(ctx, unsigned); isKeyFetchError(err) {
+		return nil, err
+	}
+	return provider, nil
+}
+
+// isKeyFetchError compares text, because the library has no type for this error.
+func isKeyFetchError(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys")
+}
+
 func (p *Provider) repeatDiscovery(ctx context.Context) {
 	ctx = oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout, Transport: pacedTransport{rate.NewLimiter(maxKeyFetchRate, maxKeyFetchRate)}})
 	for delay := time.Duration(0); task.System.Sleep(ctx, delay); {
-		provider, err := oidc.NewProvider(ctx, p.issuer)
+		provider, err := p.discover(ctx)
 		if err == nil {
 			p.discovered.Store(&discovery{provider: provider})
 			delay = discoveryInterval
@@ -150,7 +172,7 @@ func (p *Provider) Authenticate(ctx context.Context, secret string) (actor strin
 		return groups.findGrants(claims)
 	case isExpired:
 		return "", nil, series.Errorf(series.CodeUnauthorized, "the provider's token has expired; sign in again")
-	case strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys"): // The library has no type for this error.
+	case isKeyFetchError(err):
 		return "", nil, series.Errorf(series.CodeUnavailable, "the node cannot fetch the keys of the provider: %.256s", err.Error())
 	default:
 		return "", nil, series.Errorf(series.CodeUnauthorized, "the provider's token is invalid: %.256s", err.Error())
