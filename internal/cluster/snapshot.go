@@ -13,7 +13,8 @@ import (
 const (
 	MaxSnapshots      = 4096
 	MaxWholeSnapshots = 128
-	MaxScanSnapshots  = 32
+	// Beyond MaxScanSnapshots, only a caller without a scan gets one, so that others cannot block it. MaxWholeSnapshots ends that too.
+	MaxScanSnapshots = 32
 	// MaxOwnedScans is the share of one caller without the scope admin.
 	MaxOwnedScans = 8
 	// The last 1/adminSnapshotDivisor of each limit needs the scope admin, because no other scope can delete a snapshot.
@@ -107,8 +108,8 @@ func (s *State) checkSnapshotLimits(added *Snapshot, lacksAdminScope bool) error
 	if scanOwner != "" && lacksAdminScope && ownedCount >= MaxOwnedScans {
 		return series.Errorf(series.CodeTooLarge, "the caller has its limit of %d scans; delete one, wait until one expires, or pass a snapshot", ownedCount)
 	}
-	if scanOwner != "" && totalCount >= MaxScanSnapshots {
-		return series.Errorf(series.CodeTooLarge, "the cluster has its limit of %d scans; delete one, wait until one expires, or pass a snapshot", totalCount)
+	if scanOwner != "" && totalCount >= MaxScanSnapshots && ownedCount > 0 {
+		return series.Errorf(series.CodeTooLarge, "the cluster has %d scans, which limits each caller to one; delete one, wait until one expires, or pass a snapshot", totalCount)
 	}
 	totalLimit, wholeLimit, condition := MaxSnapshots, MaxWholeSnapshots, ""
 	if lacksAdminScope {

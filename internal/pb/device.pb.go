@@ -464,6 +464,7 @@ func (x *DeviceSummary) GetAwaitsReports() bool {
 type CollectorRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DeviceNames   []string               `protobuf:"bytes,1,rep,name=device_names,json=deviceNames,proto3" json:"device_names,omitempty"`
+	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"` // Format version 6. Who has reported the collector.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +504,13 @@ func (x *CollectorRecord) GetDeviceNames() []string {
 		return x.DeviceNames
 	}
 	return nil
+}
+
+func (x *CollectorRecord) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 type DeviceSummary_Group struct {
@@ -605,9 +613,10 @@ const file_phasordb_v1_device_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2 .phasordb.v1.DeviceSummary.GroupR\x05value:\x028\x01\x1a_\n" +
 	"\x0fCollectorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .phasordb.v1.DeviceSummary.GroupR\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\v2 .phasordb.v1.DeviceSummary.GroupR\x05value:\x028\x01\"J\n" +
 	"\x0fCollectorRecord\x12!\n" +
-	"\fdevice_names\x18\x01 \x03(\tR\vdeviceNames2\x97\x02\n" +
+	"\fdevice_names\x18\x01 \x03(\tR\vdeviceNames\x12\x14\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor2\x97\x02\n" +
 	"\rDeviceService\x12V\n" +
 	"\rReportDevices\x12!.phasordb.v1.ReportDevicesRequest\x1a\".phasordb.v1.ReportDevicesResponse\x12P\n" +
 	"\vListDevices\x12\x1f.phasordb.v1.ListDevicesRequest\x1a .phasordb.v1.ListDevicesResponse\x12\\\n" +

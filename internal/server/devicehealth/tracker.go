@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
@@ -30,11 +31,6 @@ const (
 	// These pace the writes to the config store: at most 50 records or 250 KB a second.
 	recordWriteDelay = 20 * time.Millisecond
 	byteWriteDelay   = 4 * time.Microsecond
-
-	// The limits of all collectors together. A device counts once for each of its collectors.
-	maxCollectorCount = 5_000
-	maxDeviceCount    = 200_000
-	maxNameBytes      = 16 << 20
 )
 
 // ConfigStore is the part of configstore.Store that a Tracker needs.
@@ -63,9 +59,9 @@ type table struct {
 	term     term
 	loadedAt time.Time
 	// An element of collectors and the view are replaced, and never modified.
-	collectors             map[string]*collector
-	view                   *view
-	deviceCount, nameBytes int
+	collectors map[string]*collector
+	view       *view
+	quota      quota
 	// unsaved has the collectors whose record in the config store is outdated.
 	unsaved map[string]bool
 }
@@ -74,13 +70,14 @@ type collector struct {
 	// While reportedAt is zero, report has only names.
 	report     *pb.ReportDevicesRequest
 	reportedAt time.Time
-	nameBytes  int
+	actor      string
+	usage      usage
 }
 
-func newCollector(report *pb.ReportDevicesRequest, reportedAt time.Time) *collector {
-	c := &collector{report: report, reportedAt: reportedAt}
+func newCollector(report *pb.ReportDevicesRequest, actor string, reportedAt time.Time) *collector {
+	c := &collector{report: report, reportedAt: reportedAt, actor: actor, usage: usage{collectorCount: 1, deviceCount: len(report.Devices)}}
 	for _, device := range report.Devices {
-		c.nameBytes += len(device.Name)
+		c.usage.nameBytes += len(device.Name)
 	}
 	return c
 }
@@ -134,7 +131,7 @@ func (t *Tracker) serveTerm(ctx context.Context, current term) {
 		for _, deviceName := range record.DeviceNames {
 			report.Devices = append(report.Devices, &pb.DeviceReport{Name: deviceName})
 		}
-		loaded.replaceCollector(name, newCollector(report, time.Time{}))
+		loaded.replaceCollector(name, newCollector(report, record.Actor, time.Time{}))
 	}
 	t.refreshView(loaded)
 	t.setTable(loaded)
@@ -166,11 +163,12 @@ func (t *Tracker) getTable() (*table, error) {
 // replaceCollector removes the collector if next is nil.
 func (t *table) replaceCollector(name string, next *collector) {
 	if previous := t.collectors[name]; previous != nil {
-		t.deviceCount, t.nameBytes = t.deviceCount-len(previous.report.Devices), t.nameBytes-previous.nameBytes
+		t.quota.add(previous, -1)
 		delete(t.collectors, name)
 	}
 	if next != nil {
-		t.collectors[name], t.deviceCount, t.nameBytes = next, t.deviceCount+len(next.report.Devices), t.nameBytes+next.nameBytes
+		t.collectors[name] = next
+		t.quota.add(next, 1)
 	}
 }
 
@@ -200,6 +198,9 @@ func (t *Tracker) saveRecords(ctx context.Context, current *table) {
 			var record pb.CollectorRecord
 			for _, device := range saved.report.Devices {
 				record.DeviceNames = append(record.DeviceNames, device.Name)
+			}
+			if t.configStore.Snapshot().Permits(cluster.FormatVersion6) {
+				record.Actor = saved.actor
 			}
 			content = pb.Marshal(&record)
 		}
@@ -232,7 +233,7 @@ func (t *Tracker) ReportDevices(ctx context.Context, request *pb.ReportDevicesRe
 	if err := cmp.Or(validateReport(request), requireAccess(ctx, request)); err != nil {
 		return nil, err
 	}
-	name, next := request.Collector, newCollector(request, t.scheduler.Now())
+	name, next := request.Collector, newCollector(request, security.GetCaller(ctx).Actor, t.scheduler.Now())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current, err := t.getTable()
@@ -243,12 +244,13 @@ func (t *Tracker) ReportDevices(ctx context.Context, request *pb.ReportDevicesRe
 	if previous != nil && (requireAccess(ctx, previous.report) != nil || previous.isRunning(next.reportedAt) && previous.report.StartTime > request.StartTime) {
 		return nil, series.Errorf(series.CodeInvalid, "another collector has the name %q: pass a different --name", name)
 	}
-	if current.replaceCollector(name, next); len(current.collectors) > maxCollectorCount || current.deviceCount > maxDeviceCount || current.nameBytes > maxNameBytes {
+	current.replaceCollector(name, next)
+	// A collector that has been admitted stays, although later ones lower the share of its actor.
+	if err := current.quota.checkShare(next.actor); err != nil && (previous == nil || next.usage.exceeds(previous.usage)) {
 		current.replaceCollector(name, previous)
-		return nil, series.Errorf(series.CodeTooLarge, "the report exceeds the cluster's limit of %d collectors, %d devices or %d bytes of their names: "+
-			"remove retired collectors with 'phasordb devices --forget'", maxCollectorCount, maxDeviceCount, maxNameBytes)
+		return nil, err
 	}
-	if !haveSameDevices(previous, next) {
+	if !haveSameDevices(previous, next) || (previous.actor == "" && next.actor != "" && t.configStore.Snapshot().Permits(cluster.FormatVersion6)) {
 		current.unsaved[name] = true
 	}
 	return &pb.ReportDevicesResponse{}, nil

@@ -18,7 +18,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 type fakeStore struct {
@@ -63,7 +62,7 @@ func (s *fakeStore) WriteCollector(_ context.Context, name string, record []byte
 // startOwner gives range 0 to a new node.
 func (s *fakeStore) startOwner(t testing.TB, epoch uint64) *Tracker {
 	state, address := cluster.NewState(1, 1), fmt.Sprint("node", epoch)
-	state.FormatVersion, state.Ranges[0] = cluster.FormatVersion5, &cluster.Range{Epoch: epoch, Owner: 1}
+	state.FormatVersion, state.Ranges[0] = cluster.FormatVersion6, &cluster.Range{Epoch: epoch, Owner: 1}
 	state.Journals[1] = &cluster.Journal{ID: 1, Address: address, State: cluster.Open}
 	s.mutex.Lock()
 	s.state = state
@@ -185,15 +184,28 @@ func TestPrefixesOfTheCaller(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOneTokenFillsTheLimitOfCollectors(t *testing.T) {
+func TestOneTokenCannotFillTheListOfCollectors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tracker := (&fakeStore{records: map[string][]byte{}}).startOwner(t, 1)
-		ctx := security.WithCaller(t.Context(), security.Caller{Prefixes: security.Prefixes{"sub7/"}})
-		for index := range maxCollectorCount {
-			_, _ = tracker.ReportDevices(ctx, buildReport(fmt.Sprint("host", index), "sub7", "ok")) // A quota would refuse some.
+		store := &fakeStore{records: map[string][]byte{}}
+		report := func(tracker *Tracker, actor string, index int) error {
+			ctx := security.WithCaller(t.Context(), security.Caller{Actor: actor})
+			_, err := tracker.ReportDevices(ctx, buildReport(fmt.Sprint(actor, index), "sub7", "ok"))
+			return err
 		}
-		_, err := tracker.ReportDevices(t.Context(), buildReport("other", "sub8", "ok"))
-		expectedfailure.RequireFailure(t, err, "exceeds the cluster's limit")
+		tracker := store.startOwner(t, 1)
+		for index := range maxCollectorCount {
+			require.NoError(t, report(tracker, "greedy", index))
+		}
+		require.ErrorContains(t, report(tracker, "greedy", maxCollectorCount), "limit of 5000 collectors")
+		for index := range 1000 {
+			require.NoError(t, report(tracker, "other", index))
+		}
+		require.NoError(t, report(tracker, "greedy", 0), "a listed collector continues")
+
+		time.Sleep(3 * time.Minute) // The records are saved.
+		tracker = store.startOwner(t, 2)
+		require.ErrorContains(t, report(tracker, "greedy", maxCollectorCount), "limit", "the next owner knows the shares")
+		require.NoError(t, report(tracker, "third", 0))
 	})
 }
 
