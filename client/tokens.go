@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -30,7 +31,13 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	err = series.Errorf(series.CodeNotFound, "the cluster has no token with name=%.64q", name)
+	if !slices.ContainsFunc(tokens, func(token *pb.Token) bool { return token.Name == name }) {
+		// An earlier call may have revoked it, and then failed to save a checkpoint.
+		if _, err := callTokenService(ctx, c, pbconnect.TokenServiceClient.ListTokens, &pb.ListTokensRequest{SavesCheckpoint: true}); err != nil {
+			return err
+		}
+		return series.Errorf(series.CodeNotFound, "the cluster has no token with name=%.64q", name)
+	}
 	for _, token := range tokens {
 		if token.Name != name {
 			continue

@@ -56,6 +56,9 @@ func (c *devCommand) printBanner(url string, credentials security.LocalCredentia
 		fmt.Printf("Clients:   --url %s --tls-ca %s --token-file %s\n", url,
 			filepath.Join(credentials.Identity.Directory, security.AuthorityFileName), credentials.AdminTokenFile)
 	}
+	if c.Secure && c.OpenBackup {
+		fmt.Println("Tokens:    one in a copied tokens file that was revoked after the backup is valid here; check 'phasordb token list'")
+	}
 	if c.Demo {
 		fmt.Printf("Demo:      a simulated fleet writes streams such as %s/substation-001::pmu-1/VA_MAG\n", devserver.DemoPrefix)
 	}

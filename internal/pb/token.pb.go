@@ -300,9 +300,11 @@ func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListTokensRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call succeeds only once a restore would keep every revocation so far.
+	SavesCheckpoint bool `protobuf:"varint,1,opt,name=saves_checkpoint,json=savesCheckpoint,proto3" json:"saves_checkpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListTokensRequest) Reset() {
@@ -333,6 +335,13 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_token_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListTokensRequest) GetSavesCheckpoint() bool {
+	if x != nil {
+		return x.SavesCheckpoint
+	}
+	return false
 }
 
 type ListTokensResponse struct {
@@ -492,8 +501,9 @@ const file_phasordb_v1_token_proto_rawDesc = "" +
 	"\x0erevoked_sha256\x18\x02 \x03(\tR\rrevokedSha256\">\n" +
 	"\x12CreateTokenRequest\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.phasordb.v1.TokenR\x05token\"\x15\n" +
-	"\x13CreateTokenResponse\"\x13\n" +
-	"\x11ListTokensRequest\"@\n" +
+	"\x13CreateTokenResponse\">\n" +
+	"\x11ListTokensRequest\x12)\n" +
+	"\x10saves_checkpoint\x18\x01 \x01(\bR\x0fsavesCheckpoint\"@\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.phasordb.v1.TokenR\x06tokens\"@\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -156,6 +157,7 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 	r.next.Generation, r.next.GenerationID, r.next.Revision = state.Generation, state.GenerationID, source.Revision
 	r.next.FormatVersion, r.next.Writers = state.FormatVersion, r.sourceWriters
 	r.next.Settings.StoredUndoPeriod, r.next.Settings.FormerNames = state.Settings.StoredUndoPeriod, state.Settings.FormerNames
+	r.next.Tokens = r.previous.Tokens.Revoke(slices.Collect(maps.Keys(state.Tokens.IsRevoked))...) // The tokens files can outlive the cluster.
 	copyError := r.copySnapshots(ctx, state, source)
 	if copyError == nil {
 		copyError = r.addOmittedCatalogs(ctx)

@@ -67,16 +67,32 @@ func (p Policy) authenticateSecret(ctx context.Context, secret string) (actor st
 
 var errUnknownToken = series.Errorf(series.CodeUnauthorized, "the token is unknown or revoked")
 
-// findToken searches the config store, and then the tokens file.
-func (p Policy) findToken(secret string) (security.Token, error) {
-	var state *cluster.State
-	if p.Cluster != nil {
-		state = p.Cluster.FindState()
+func newUnverifiedError(cause string) error {
+	return series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because %s; retry, or use --tls-dir on a server machine", cause)
+}
+
+type tokenSecretKey struct{}
+
+// getTokenDigest returns the hash of the token of the request of ctx, or "".
+func getTokenDigest(ctx context.Context) string {
+	secret, isSet := ctx.Value(tokenSecretKey{}).(string)
+	if !isSet {
+		return ""
 	}
-	if state != nil {
-		digest := security.HashSecret(secret)
-		if state.Tokens.IsRevoked[digest] {
+	return security.HashSecret(secret)
+}
+
+// findToken searches the config store, and then the tokens file. Only the config store knows whether a token of the file is revoked.
+func (p Policy) findToken(secret string) (security.Token, error) {
+	if p.Cluster != nil {
+		state, digest := p.Cluster.FindState(), security.HashSecret(secret)
+		switch {
+		case state == nil:
+			return security.Token{}, newUnverifiedError("it has not read the config store yet")
+		case state.Tokens.IsRevoked[digest]:
 			return security.Token{}, errUnknownToken
+		case !state.IsUsed(): // Coordinators that have lost their disks create such a state.
+			return security.Token{}, newUnverifiedError("the config store is new or awaits a restore")
 		}
 		if token, isFound := state.Tokens.ByDigest[digest]; isFound {
 			return token, nil
@@ -92,10 +108,6 @@ func (p Policy) findToken(secret string) (security.Token, error) {
 		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because its tokens file is missing or invalid")
 	case isFound:
 		return token, nil
-	case p.Cluster != nil && state == nil:
-		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because it has not read the config store yet")
-	case state != nil && !state.IsUsed(): // Coordinators that have lost their disks create such a state.
-		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because the config store is new or awaits a restore")
 	default:
 		return token, errUnknownToken
 	}

@@ -75,7 +75,7 @@ func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresse
 		}
 		ctx := security.WithCaller(request.Context(), caller)
 		if caller.HasToken() {
-			ctx = security.WithRefusalRecorder(ctx, recordCause)
+			ctx = security.WithRefusalRecorder(context.WithValue(ctx, tokenSecretKey{}, getSecret(request)), recordCause)
 			var stop func()
 			ctx, stop = p.watchToken(ctx, getSecret(request), caller.Grants, func() { transport.InterruptRequest(writer, request) })
 			defer stop()

@@ -26,6 +26,7 @@ func TestCallerWithPrefixes(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, security.AddToken(local.TokensFile, token))
 	mirror := &fixedMirror{cluster.NewState(1, 1)}
+	mirror.state.Ranges[0].Epoch = 1
 	policy := Policy{Identity: local.Identity, Tokens: local.Tokens, Cluster: mirror}
 	getTokenStatus := func(target, secret string) int {
 		return getStatus(policy, newRequest(target, "Authorization", "Bearer "+secret))
@@ -60,6 +61,6 @@ func TestCallerWithPrefixes(t *testing.T) {
 		mirror.state = nil
 		require.Equal(t, http.StatusServiceUnavailable, getTokenStatus("GET /v1/raw", secret))
 		require.Equal(t, http.StatusServiceUnavailable, getTokenStatus("GET /v1/raw", "phasordb_STORED"))
-		require.Equal(t, http.StatusOK, getTokenStatus("GET /metrics", local.AdminToken))
+		require.Equal(t, http.StatusServiceUnavailable, getTokenStatus("GET /metrics", local.AdminToken), "it may be revoked")
 	})
 }

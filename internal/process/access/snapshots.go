@@ -16,7 +16,7 @@ type SnapshotGuard struct {
 }
 
 // CreateSnapshot requires the scope read for a partial snapshot, whose reply tells which streams exist and how many points they have.
-// A caller with prefixes may create only the snapshot of a scan.
+// A caller with prefixes may create only the snapshot of a scan. Only one that may read all streams gets the counts.
 func (g SnapshotGuard) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.Snapshot, error) {
 	selection, err := request.Selection.ToSeries()
 	if err == nil && selection.IsPartial() {
@@ -29,14 +29,11 @@ func (g SnapshotGuard) CreateSnapshot(ctx context.Context, request *pb.CreateSna
 	if _, owner := series.ParseScanSnapshotName(request.Name); owner != "" && caller.HasToken() && owner != series.FormatScanOwner(caller.Actor) {
 		return nil, security.RecordRefusal(ctx, series.Errorf(series.CodeForbidden, "name=%q is that of a scan of another caller", request.Name))
 	}
-	if len(caller.Prefixes) == 0 {
-		return g.SnapshotServiceHandler.CreateSnapshot(ctx, request)
-	}
-	if selection.IsPartial() || !series.IsScanSnapshotName(request.Name) {
+	if len(caller.Prefixes) > 0 && (selection.IsPartial() || !series.IsScanSnapshotName(request.Name)) {
 		return nil, security.RecordRefusal(ctx, caller.NewRestrictionError())
 	}
 	snapshot, err := g.SnapshotServiceHandler.CreateSnapshot(ctx, request)
-	if err == nil {
+	if err == nil && caller.RequireScope(security.ScopeRead) != nil {
 		snapshot.Cost = nil
 	}
 	return snapshot, err

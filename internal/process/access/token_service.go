@@ -38,7 +38,7 @@ func (s *TokenService) CreateToken(ctx context.Context, request *pb.CreateTokenR
 	if token.IsExpired(time.Now()) {
 		return nil, series.Errorf(series.CodeInvalid, "token %q expires at %s, which has passed on the node", token.Name, token.ExpiresAt.Format(time.RFC3339))
 	}
-	return &pb.CreateTokenResponse{}, s.commitChange(ctx, cluster.CreateToken(token, s.File.ListTokens()))
+	return &pb.CreateTokenResponse{}, s.commitChange(ctx, refuseRevokedCaller(ctx, cluster.CreateToken(token, s.File.ListTokens())))
 }
 
 // RevokeToken ends a token of the config store or of any tokens file.
@@ -51,7 +51,22 @@ func (s *TokenService) RevokeToken(ctx context.Context, request *pb.RevokeTokenR
 	if !slices.ContainsFunc(tokens.Tokens, isRequested) && !s.ConfigStore.Snapshot().Tokens.IsRevoked[request.Sha256] {
 		return nil, series.Errorf(series.CodeUnavailable, "this node does not know token %.64q; the tokens files of the nodes may differ", request.Name)
 	}
-	return &pb.RevokeTokenResponse{}, s.commitChange(ctx, cluster.RevokeToken(request.Sha256))
+	decide := cluster.RevokeToken(request.Sha256)
+	if request.Sha256 != getTokenDigest(ctx) {
+		decide = refuseRevokedCaller(ctx, decide)
+	}
+	return &pb.RevokeTokenResponse{}, s.commitChange(ctx, decide)
+}
+
+// refuseRevokedCaller checks the caller's token in the state that decide changes. A paused or cut-off node admits it by an older one.
+func refuseRevokedCaller(ctx context.Context, decide cluster.Decision) cluster.Decision {
+	digest := getTokenDigest(ctx)
+	return func(state *cluster.State) ([]cluster.Step, error) {
+		if state.Tokens.IsRevoked[digest] {
+			return nil, errUnknownToken
+		}
+		return decide(state)
+	}
 }
 
 func (s *TokenService) commitChange(ctx context.Context, decide cluster.Decision) error {
@@ -61,6 +76,10 @@ func (s *TokenService) commitChange(ctx context.Context, decide cluster.Decision
 	if err != nil {
 		return series.AsError(err)
 	}
+	return s.saveChanges(ctx, state)
+}
+
+func (s *TokenService) saveChanges(ctx context.Context, state *cluster.State) error {
 	if err := s.SaveCheckpoint(ctx, state); err != nil {
 		return series.Errorf(series.CodeUnavailable, "the change has taken effect, but a restore could undo it; repeat the call: %v", err)
 	}
@@ -68,7 +87,7 @@ func (s *TokenService) commitChange(ctx context.Context, decide cluster.Decision
 }
 
 // ListTokens returns the tokens of the config store and of this node's file, in the order of their names.
-func (s *TokenService) ListTokens(ctx context.Context, _ *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
+func (s *TokenService) ListTokens(ctx context.Context, request *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
 	if s.File == nil {
 		return nil, errNoTLS
 	}
@@ -77,6 +96,11 @@ func (s *TokenService) ListTokens(ctx context.Context, _ *pb.ListTokensRequest) 
 	state, err := s.ConfigStore.ReadState(ctx)
 	if err != nil {
 		return nil, series.AsError(err)
+	}
+	if request.GetSavesCheckpoint() {
+		if err := s.saveChanges(ctx, state); err != nil {
+			return nil, err
+		}
 	}
 	response := new(pb.ListTokensResponse)
 	for _, token := range state.Tokens.ByDigest {

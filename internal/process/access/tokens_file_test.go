@@ -53,6 +53,9 @@ func TestUnknownTokenIsRetryableInAnUnusedCluster(t *testing.T) {
 	policy := Policy{Identity: local.Identity, Tokens: local.Tokens, Cluster: &fixedMirror{state: state}}
 	write := newRequest("POST /v1/write", "Authorization", "Bearer stored")
 	require.Equal(t, http.StatusServiceUnavailable, getStatus(policy, write))
+	metrics := newRequest("GET /metrics", "Authorization", "Bearer "+local.AdminToken)
+	require.Equal(t, http.StatusServiceUnavailable, getStatus(policy, metrics), "the lost state may have revoked a token of the file")
 	state.Ranges[0].Epoch = 1
+	require.Equal(t, http.StatusOK, getStatus(policy, metrics))
 	require.Equal(t, http.StatusUnauthorized, getStatus(policy, write))
 }
