@@ -16,7 +16,8 @@ func (c *Client) ReadAuditLog(ctx context.Context, filter series.AuditFilter) ([
 		return nil, err
 	}
 	request := &pb.ReadAuditLogRequest{
-		Interval: pb.NewInterval(filter.GetInterval()), Action: string(filter.Action), Actor: filter.Actor, Limit: uint32(filter.Limit),
+		Interval: pb.NewInterval(filter.GetInterval()), Action: string(filter.Action), Actor: filter.Actor, StreamName: filter.StreamName,
+		Limit: uint32(filter.Limit),
 	}
 	if filter.Stream != (series.StreamID{}) {
 		request.Stream = filter.Stream[:]

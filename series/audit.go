@@ -32,7 +32,7 @@ const (
 var auditActions = []AuditAction{
 	AuditDeletePoints, AuditDeleteStream, AuditUndoDeletion, AuditDropDamage, AuditSetRetention, AuditSetUndoPeriod,
 	AuditUpdateTags, AuditCreateSnapshot, AuditDeleteSnapshot, AuditBackUpData, AuditRestore, AuditAttest,
-	AuditCreateToken, AuditRevokeToken, AuditExport, AuditRefuseCredentials,
+	AuditCreateToken, AuditRevokeToken, AuditExport, AuditForgetCollector, AuditRefuseCredentials,
 }
 
 // The default and the highest AuditFilter.Limit.
@@ -64,6 +64,8 @@ type AuditFilter struct {
 	Action   AuditAction
 	Actor    string
 	Stream   StreamID
+	// StreamName is optional. It excludes the exports without a list of streams whose prefix does not select Stream.
+	StreamName string
 	// Limit is the number of the newest matches that are returned, or 0 for DefaultAuditLimit.
 	Limit int
 }
@@ -93,5 +95,17 @@ func (f AuditFilter) Matches(entry AuditEntry) bool {
 	return interval.Start <= entry.Time && entry.Time < interval.End &&
 		(f.Action == "" || f.Action == entry.Action) &&
 		(f.Actor == "" || f.Actor == entry.Actor) &&
-		(f.Stream == StreamID{} || strings.Contains(entry.Details["stream_id"], f.Stream.String()))
+		(f.Stream == StreamID{} || strings.Contains(entry.Details["stream_id"], f.Stream.String()) || f.mayIncludeStream(entry))
+}
+
+// mayIncludeStream reports whether entry is an export that does not list its streams, such as a subscription to a prefix, and can have f.Stream.
+func (f AuditFilter) mayIncludeStream(entry AuditEntry) bool {
+	subject := entry.Details
+	if entry.Action != AuditExport || (subject["stream_id"] != "" && subject["more_streams"] == "") {
+		return false
+	}
+	if subject["stream_id"] == "" && subject["stream"]+subject["id"] != "" { // Release 0.5.0 has recorded only the parameters.
+		return strings.Contains(subject["id"], f.Stream.String()) || (f.StreamName != "" && strings.Contains(" "+subject["stream"]+" ", " "+f.StreamName+" "))
+	}
+	return f.StreamName == "" || strings.HasPrefix(f.StreamName, subject["prefix"])
 }

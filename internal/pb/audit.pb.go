@@ -168,12 +168,14 @@ func (x *AuditEntries) GetEntries() []*AuditEntry {
 
 // An absent field selects all entries.
 type ReadAuditLogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Interval      *Interval              `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
-	Action        string                 `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
-	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
-	Stream        []byte                 `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"` // A 16-byte ID.
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`  // At most 10,000. The default is 1,000.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Interval *Interval              `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	Action   string                 `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	Actor    string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Stream   []byte                 `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"` // A 16-byte ID.
+	Limit    uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`  // At most 10,000. The default is 1,000.
+	// The name of that stream, if known. Without it, every subscription with a prefix can include the stream.
+	StreamName    string `protobuf:"bytes,6,opt,name=stream_name,json=streamName,proto3" json:"stream_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *ReadAuditLogRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ReadAuditLogRequest) GetStreamName() string {
+	if x != nil {
+		return x.StreamName
+	}
+	return ""
+}
+
 type StoreAuditEntriesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -298,13 +307,15 @@ const file_phasordb_v1_audit_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
 	"\fAuditEntries\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.phasordb.v1.AuditEntryR\aentries\"\xa4\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.phasordb.v1.AuditEntryR\aentries\"\xc5\x01\n" +
 	"\x13ReadAuditLogRequest\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\fR\x06stream\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\x1b\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vstream_name\x18\x06 \x01(\tR\n" +
+	"streamName\"\x1b\n" +
 	"\x19StoreAuditEntriesResponse2\xb3\x01\n" +
 	"\fAuditService\x12K\n" +
 	"\fReadAuditLog\x12 .phasordb.v1.ReadAuditLogRequest\x1a\x19.phasordb.v1.AuditEntries\x12V\n" +

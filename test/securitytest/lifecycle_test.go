@@ -16,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -121,10 +123,12 @@ func (c *securedCluster) testExports(t *testing.T) {
 	s.requireStatus(t, 200, "GET /v1/streams", "")
 	s.requireStatus(t, 403, "GET /v1/raw?stream=other", "")
 	s.requireStatus(t, 200, "GET /v1/batch/windows?prefix=export/&width=1h&format=parquet", "")
+	s.requireStatus(t, 200, "GET /v1/latest?prefix=export/", "")
+	s.requireStatus(t, 200, "GET /v1/windows?stream=export/V&width=1h", "")
 	_, err := c.runCommand(t, secret, "export", "--prefix", "export/", "-o", filepath.Join(t.TempDir(), "points.csv"))
 	require.NoError(t, err)
 
-	// The earlier subtests have kept the nodes exporting, which delays their entries. A node records them before it stops.
+	// A node records its delayed entries before it stops.
 	for _, name := range c.ListNames(localcluster.RoleNode) {
 		c.Apply(c.Terminate, name)
 		c.Apply(c.Restart, name)
@@ -136,9 +140,15 @@ func (c *securedCluster) testExports(t *testing.T) {
 	for _, entry := range entries {
 		byRequest[entry.Details["request"]] = entry.Details
 	}
-	require.ElementsMatch(t, []string{"/v1/batch/windows", "Query raw"}, slices.Collect(maps.Keys(byRequest)))
+	require.ElementsMatch(t, []string{"/v1/batch/windows", "/v1/latest", "/v1/windows", "Query raw"}, slices.Collect(maps.Keys(byRequest)))
 	require.Subset(t, byRequest["/v1/batch/windows"], map[string]string{"prefix": "export/", "format": "parquet"})
 	require.Subset(t, byRequest["Query raw"], map[string]string{"stream_id": stream.ID.String(), "stream_count": "1"})
+	selected, err := c.admin.ReadAuditLog(t.Context(), series.AuditFilter{Actor: "token:exporter", Action: series.AuditExport, Stream: stream.ID})
+	require.NoError(t, err)
+	require.Equal(t, entries, selected)
+	for _, entry := range selected {
+		require.Equal(t, stream.ID.String(), entry.Details["stream_id"], entry.Details["request"])
+	}
 }
 
 func (c *securedCluster) testOutageAndRestore(t *testing.T) {
@@ -161,4 +171,17 @@ func (c *securedCluster) testOutageAndRestore(t *testing.T) {
 
 	require.NoError(t, c.WipeAndRestoreConfigStore(t.Context()))
 	requireTokens()
+
+	destination := localcluster.FileURL(t.TempDir())
+	_, err := c.admin.BackUpData(t.Context(), destination)
+	require.NoError(t, err)
+	objects, err := backends.Open(t.Context(), destination)
+	require.NoError(t, err)
+	checkpoints, err := checkpoint.List(t.Context(), objects)
+	require.NoError(t, err)
+	newest, _ := checkpoint.FindNewest(checkpoints)
+	backup, err := checkpoint.Read(t.Context(), objects, newest)
+	require.NoError(t, err)
+	require.True(t, backup.Tokens.IsRevoked[security.HashSecret(revokedInFile)], "a data backup has the revocations")
+	require.Empty(t, backup.Tokens.ByDigest)
 }

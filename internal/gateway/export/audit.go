@@ -31,7 +31,7 @@ func (r *Request) ReadAuditLog(ctx context.Context) ([]series.AuditEntry, error)
 	case len(streams) > 1:
 		return nil, invalidf("%d streams are selected, expected at most one", len(streams))
 	case len(streams) == 1:
-		filter.Stream = streams[0].ID
+		filter.Stream, filter.StreamName = streams[0].ID, r.Parameters.Get("stream")
 	}
 	return r.Client.ReadAuditLog(ctx, filter)
 }

@@ -96,7 +96,11 @@ func (o object) readMatches(ctx context.Context, objects objectstore.Store, filt
 	if !IsIntact(o.Name, content) || json.Unmarshal(content, &entries) != nil {
 		return nil, series.Errorf(series.CodeDataLoss, "object %q of the audit log is damaged", o.Name)
 	}
-	return slices.DeleteFunc(entries, func(entry series.AuditEntry) bool { return !filter.Matches(entry) }), nil
+	entries = slices.DeleteFunc(entries, func(entry series.AuditEntry) bool { return !filter.Matches(entry) })
+	for index := range entries {
+		entries[index].Details = limitListedIDs(entries[index].Details, filter.Stream)
+	}
+	return entries, nil
 }
 
 // readEntries returns the newest matches of filter, in the order of their times.

@@ -2,259 +2,294 @@ package audit
 
 import (
 	"context"
+	"hash/maphash"
 	"maps"
 	"net"
-	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-	"github.com/google/uuid"
+	"golang.org/x/time/rate"
 
-	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
 
+// Each entry that is queued at once can need its own object, and a query of the log lists them all.
+// See journal/decisions/durable-export-entries.md.
 const (
-	// While exports continue, the time between their objects in the store doubles up to maxExportDelay.
-	minExportDelay = time.Second
-	maxExportDelay = time.Minute
-	// Above maxExportsPerActor different requests in one delay, an actor's further ones share an entry.
+	// The first read of a stream by an actor waits for its entry, up to maxExportWait.
+	maxExportWait = time.Second
+	// An actor has firstReadBurst such entries, and then one in each firstReadInterval.
+	firstReadBurst    = 256
+	firstReadInterval = time.Second
+	// Of its other reads, repeatedReadBurst are queued at once, and then one in each exportFlushInterval. The rest waits for a flush.
+	repeatedReadBurst   = 8
+	exportFlushInterval = time.Minute
+	// Above maxExportsPerActor different requests between two flushes, an actor's further ones share an entry.
 	maxExportsPerActor = 256
-	// Exports must not fill the queue during an outage, because that would block operations. They wait in their batch.
-	maxQueuedExports = 4096
-	maxListedIDs     = 6
+	// These bound the IDs of one record, those of all records, and each generation of the known subjects.
+	maxRecordStreams  = 1 << 16
+	maxPendingStreams = 1 << 20
+	maxKnownSubjects  = 1 << 19
 )
 
-// rawPaths return points in every format. Any other reply is an export only if it is a file.
-var rawPaths = []string{"/v1/raw", "/v1/batch/raw", "/v1/join", "/v1/subscribe"}
+// export is one read.
+type export struct {
+	caller     security.Caller
+	request    string
+	parameters details
+	ids        []series.StreamID
+	// hasMoreStreams is set if the read can include streams that ids lacks.
+	hasMoreStreams bool
+	interval       series.Interval
+	// isContinuation is set for further streams of a request that has been counted.
+	isContinuation bool
+}
 
 // exportKey identifies the requests that share an entry.
 type exportKey struct{ actor, host, request, parameters string }
 
-// exportRecord is an entry that is not yet queued. The other fields are for RPCs, which have one page of many streams each.
+// exportRecord is an entry that is not yet queued.
 type exportRecord struct {
-	entry        series.AuditEntry
-	requestCount int
-	streams      map[series.StreamID]bool
-	interval     series.Interval
+	entry          series.AuditEntry
+	requestCount   int
+	streams        map[series.StreamID]bool
+	hasMoreStreams bool
+	interval       series.Interval
 }
 
-// ExportRecorder records the exports of authenticated callers. A query never waits for it, and never fails because of it.
+type actorState struct {
+	recordCount               int
+	firstReads, repeatedReads *rate.Limiter
+}
+
+// ExportRecorder records the exports of authenticated callers. A query never fails because of it.
 type ExportRecorder struct {
 	Log *Log
 	// IsPermitted reports whether the format version permits such entries.
 	IsPermitted func() bool
 
-	mutex        sync.Mutex
-	records      map[exportKey]*exportRecord // Nil while no flush is scheduled.
-	recordCounts map[string]int              // By actor.
+	mutex       sync.Mutex
+	records     map[exportKey]*exportRecord // Nil while no flush is scheduled.
+	streamCount int                         // Of all records.
+	actors      map[string]*actorState
+	// A subject is a hash of an actor, a host, a kind of request and a stream. These have the time of an
+	// entry for each subject that was read since the last flush, and in the interval before that.
+	knownSubjects, previousSubjects map[uint64]int64
+	isStopping                      bool
 }
 
-// recordRequest calls update, which may be nil, with the record of a request.
-func (r *ExportRecorder) recordRequest(caller security.Caller, request string, parameters details, update func(*exportRecord)) {
-	// The first server has recorded a delegated request.
-	if caller.Actor == security.Anonymous || caller.Via != "" || !r.IsPermitted() {
+var subjectSeed = maphash.MakeSeed()
+
+// isRecorded is false for a delegated request, which the first server has recorded.
+func (r *ExportRecorder) isRecorded(caller security.Caller) bool {
+	return caller.Actor != security.Anonymous && caller.Via == "" && r.IsPermitted()
+}
+
+// recordExport returns when the reply may be sent.
+func (r *ExportRecorder) recordExport(ctx context.Context, read export) {
+	entryTime := r.addExport(read)
+	if r.Log.isStored(entryTime) {
 		return
 	}
-	host, _, _ := net.SplitHostPort(caller.Address)
-	key := exportKey{actor: caller.Actor, host: host, request: request}
-	for _, name := range slices.Sorted(maps.Keys(parameters)) {
-		key.parameters += name + "=" + parameters[name] + "\n"
+	waitContext, cancel := context.WithTimeout(ctx, maxExportWait)
+	defer cancel()
+	// During an outage of the object store, reads continue, and the server's own log has the entry.
+	admission.WaitForIO(ctx, func() { _ = r.Log.waitUntilStoredThrough(waitContext, entryTime) })
+}
+
+// addExport returns the time of the entry that must be stored first, or zero.
+func (r *ExportRecorder) addExport(read export) (entryTime int64) {
+	host, _, _ := net.SplitHostPort(read.caller.Address)
+	key := exportKey{actor: read.caller.Actor, host: host, request: read.request}
+	for _, name := range slices.Sorted(maps.Keys(read.parameters)) {
+		key.parameters += name + "=" + read.parameters[name] + "\n"
 	}
+	subjects := listSubjects(key, read)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	actor := r.getActor(key.actor)
+	entryTime, areKnown := r.findSubjects(subjects)
+	mustWait := r.isStopping || (!areKnown && actor.firstReads.Allow())
+	isUrgent := mustWait || actor.repeatedReads.Allow()
+	if r.records[key] == nil && actor.recordCount >= maxExportsPerActor && (!isUrgent || !r.Log.hasRoomForExports()) {
+		key.parameters, read.parameters = "", nil
+	}
+	record, isNew := r.updateRecord(key, read)
+	switch isQueued := isUrgent && r.queueRecord(key, record); {
+	case isQueued && mustWait:
+		entryTime = r.Log.getLastTime()
+		for _, subject := range subjects {
+			r.addKnownSubject(subject, entryTime)
+		}
+	case isNew && !isQueued:
+		logEntry("audit pending", record.completeEntry())
+	}
+	return entryTime
+}
+
+// listSubjects has one element for each stream of read, and one for its parameters if the streams do not describe it.
+func listSubjects(key exportKey, read export) (subjects []uint64) {
+	if read.hasMoreStreams || len(read.ids) == 0 {
+		subjects = append(subjects, maphash.Comparable(subjectSeed, key))
+	}
+	type streamSubject struct {
+		reader uint64
+		id     series.StreamID
+	}
+	key.parameters = ""
+	reader := maphash.Comparable(subjectSeed, key)
+	for _, id := range read.ids {
+		subjects = append(subjects, maphash.Comparable(subjectSeed, streamSubject{reader, id}))
+	}
+	return subjects
+}
+
+// The following methods, up to flushAndRepeat, require the mutex.
+
+func (r *ExportRecorder) getActor(name string) *actorState {
 	if r.records == nil {
-		r.records, r.recordCounts = map[exportKey]*exportRecord{}, map[string]int{}
-		time.AfterFunc(0, func() { r.flushAndRepeat(minExportDelay) })
+		r.records, r.actors, r.knownSubjects = map[exportKey]*exportRecord{}, map[string]*actorState{}, map[uint64]int64{}
+		time.AfterFunc(exportFlushInterval, r.flushAndRepeat)
 	}
-	if r.records[key] == nil && r.recordCounts[key.actor] >= maxExportsPerActor {
-		key.parameters, parameters = "", nil
+	if r.actors[name] == nil {
+		r.actors[name] = &actorState{
+			firstReads:    rate.NewLimiter(rate.Every(firstReadInterval), firstReadBurst),
+			repeatedReads: rate.NewLimiter(rate.Every(exportFlushInterval), repeatedReadBurst),
+		}
 	}
-	record := r.records[key]
-	if record == nil {
-		record = &exportRecord{entry: newEntry(caller, series.AuditExport)}
-		record.entry.Details = details{"request": request, "first_time": time.Now().UTC().Format(time.RFC3339Nano)}
-		maps.Copy(record.entry.Details, parameters)
+	return r.actors[name]
+}
+
+// findSubjects returns the latest time of the entries of subjects, and whether each has one.
+func (r *ExportRecorder) findSubjects(subjects []uint64) (lastTime int64, areKnown bool) {
+	areKnown = true
+	for _, subject := range subjects {
+		entryTime := r.knownSubjects[subject]
+		if entryTime == 0 {
+			if entryTime = r.previousSubjects[subject]; entryTime != 0 {
+				r.addKnownSubject(subject, entryTime)
+			}
+		}
+		lastTime, areKnown = max(lastTime, entryTime), areKnown && entryTime != 0
+	}
+	return lastTime, areKnown
+}
+
+func (r *ExportRecorder) addKnownSubject(subject uint64, entryTime int64) {
+	if len(r.knownSubjects) >= maxKnownSubjects {
+		r.expireSubjects()
+	}
+	r.knownSubjects[subject] = entryTime
+}
+
+func (r *ExportRecorder) expireSubjects() {
+	r.previousSubjects, r.knownSubjects = r.knownSubjects, map[uint64]int64{}
+}
+
+func (r *ExportRecorder) updateRecord(key exportKey, read export) (record *exportRecord, isNew bool) {
+	record = r.records[key]
+	if isNew = record == nil; isNew {
+		record = &exportRecord{entry: newEntry(read.caller, series.AuditExport), streams: map[series.StreamID]bool{}}
+		record.entry.Details = details{"request": read.request, "first_time": time.Now().UTC().Format(time.RFC3339Nano)}
+		maps.Copy(record.entry.Details, read.parameters)
 		r.records[key] = record
-		r.recordCounts[key.actor]++
+		r.actors[key.actor].recordCount++
 	}
-	if record.requestCount++; update != nil {
-		update(record)
+	if !read.isContinuation {
+		record.requestCount++
+	}
+	record.interval, record.hasMoreStreams = uniteIntervals(record.interval, read.interval), record.hasMoreStreams || read.hasMoreStreams
+	for _, id := range read.ids {
+		switch {
+		case record.streams[id]:
+		case len(record.streams) < maxRecordStreams && r.streamCount < maxPendingStreams:
+			record.streams[id] = true
+			r.streamCount++
+		default:
+			record.hasMoreStreams = true
+		}
+	}
+	return record, isNew
+}
+
+// queueRecord leaves the record for a later flush during an outage, because a full queue would block operations.
+func (r *ExportRecorder) queueRecord(key exportKey, record *exportRecord) (isQueued bool) {
+	if !r.Log.hasRoomForExports() || r.Log.addEntry(record.completeEntry()) != nil {
+		return false
+	}
+	delete(r.records, key)
+	r.actors[key.actor].recordCount--
+	r.streamCount -= len(record.streams)
+	return true
+}
+
+func (r *ExportRecorder) queueRecords() {
+	for key, record := range r.records {
+		if !r.queueRecord(key, record) {
+			return
+		}
 	}
 }
 
-// flushAndRepeat queues the records, and schedules the next flush unless there were none.
-func (r *ExportRecorder) flushAndRepeat(delay time.Duration) {
+// flushAndRepeat queues the records, and schedules the next flush unless the recorder is idle.
+func (r *ExportRecorder) flushAndRepeat() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.records) == 0 {
+	r.queueRecords()
+	r.expireSubjects()
+	maps.DeleteFunc(r.actors, func(_ string, actor *actorState) bool {
+		return actor.recordCount == 0 && actor.firstReads.Tokens() >= firstReadBurst && actor.repeatedReads.Tokens() >= repeatedReadBurst
+	})
+	if len(r.actors) == 0 && len(r.previousSubjects) == 0 {
 		r.records = nil
 		return
 	}
-	r.flushLocked()
-	time.AfterFunc(delay, func() { r.flushAndRepeat(min(2*delay, maxExportDelay)) })
+	time.AfterFunc(exportFlushInterval, r.flushAndRepeat)
 }
 
-// Flush precedes Log.Flush.
-func (r *ExportRecorder) Flush() {
+// Stop stores the records, and makes each later read wait for its entry. It can be called repeatedly.
+func (r *ExportRecorder) Stop() {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.flushLocked()
-}
-
-func (r *ExportRecorder) flushLocked() {
-	for key, record := range r.records {
-		if r.Log.CountQueuedEntries() >= maxQueuedExports || r.Log.addEntry(record.completeEntry()) != nil {
-			return
-		}
-		delete(r.records, key)
-		r.recordCounts[key.actor]--
-	}
+	r.isStopping = true
+	r.queueRecords()
+	r.mutex.Unlock()
+	r.Log.Flush()
 }
 
 func (e *exportRecord) completeEntry() series.AuditEntry {
-	subject := e.entry.Details
+	entry := e.entry
+	entry.Details = maps.Clone(entry.Details)
+	subject := entry.Details
 	subject["request_count"] = strconv.Itoa(e.requestCount)
 	if len(e.streams) > 0 {
-		var ids []string
+		ids := make([]string, 0, len(e.streams))
 		for id := range e.streams {
-			if ids = append(ids, id.String()); len(ids) == maxListedIDs {
-				break
-			}
+			ids = append(ids, id.String())
 		}
 		subject["stream_count"], subject["stream_id"] = strconv.Itoa(len(e.streams)), strings.Join(ids, " ")
+	}
+	if e.hasMoreStreams {
+		subject["more_streams"] = "true"
 	}
 	if e.interval.Start < e.interval.End {
 		subject["start"], subject["end"] = strconv.FormatInt(e.interval.Start, 10), strconv.FormatInt(e.interval.End, 10)
 	}
-	return e.entry
+	return entry
 }
 
-// maxCountedStreams bounds the memory of a record, because a caller can ask for any number of absent streams.
-const maxCountedStreams = 1 << 16
-
-func (e *exportRecord) addStream(encoded []byte) {
-	if e.streams == nil {
-		e.streams = map[series.StreamID]bool{}
+// uniteIntervals ignores an empty interval.
+func uniteIntervals(a, b series.Interval) series.Interval {
+	switch {
+	case a.Start >= a.End:
+		return b
+	case b.Start >= b.End:
+		return a
+	default:
+		return series.Interval{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
 	}
-	if id, err := uuid.FromBytes(encoded); err == nil && len(e.streams) < maxCountedStreams {
-		e.streams[id] = true
-	}
-}
-
-func (e *exportRecord) addTargets(targets []*pb.QueryRequest_Target) {
-	for _, target := range targets {
-		interval := target.Interval.ToSeries()
-		if len(e.streams) > 0 {
-			interval = series.Interval{Start: min(interval.Start, e.interval.Start), End: max(interval.End, e.interval.End)}
-		}
-		e.interval = interval
-		e.addStream(target.Stream)
-	}
-}
-
-// ReadServices are the RPCs that return points.
-type ReadServices interface {
-	pbconnect.QueryServiceHandler
-	pbconnect.SubscriptionServiceHandler
-}
-
-type auditedServices struct {
-	ReadServices
-	recorder *ExportRecorder
-}
-
-// WrapServices records the subscriptions of next, and its queries of points and windows.
-func (r *ExportRecorder) WrapServices(next ReadServices) ReadServices {
-	return auditedServices{next, r}
-}
-
-func (s auditedServices) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
-	response, err := s.ReadServices.Query(ctx, request)
-	hasRollups := slices.ContainsFunc(response.GetPages(), func(page *pb.Page) bool { return len(page.GetStatistics().GetBlock()) > 0 })
-	if err == nil && (request.GetRaw() != nil || request.GetWindows() != nil || hasRollups) {
-		name := "Query raw"
-		if request.GetRaw() == nil {
-			name = "Query windows"
-		}
-		s.recorder.recordRequest(security.GetCaller(ctx), name, nil, func(record *exportRecord) { record.addTargets(request.Targets) })
-	}
-	return response, err
-}
-
-func (s auditedServices) Subscribe(ctx context.Context, request *pb.SubscribeRequest, stream *connect.ServerStream[pb.SubscribeResponse]) error {
-	form := url.Values{"prefix": {request.Prefix}, "contains": {request.Contains}}
-	for _, key := range slices.Sorted(maps.Keys(request.Tags)) {
-		form.Add("tag", key+"="+request.Tags[key])
-	}
-	s.recorder.recordRequest(security.GetCaller(ctx), "Subscribe", describeForm(form), func(record *exportRecord) {
-		for _, id := range request.Streams {
-			record.addStream(id)
-		}
-	})
-	return s.ReadServices.Subscribe(ctx, request, stream)
-}
-
-// WrapAPI records each reply of the HTTP API that has raw points or is a file, before its first byte.
-func (r *ExportRecorder) WrapAPI(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if security.GetCaller(request.Context()).Actor != security.Anonymous {
-			response = &auditedResponse{ResponseWriter: response, request: request, recorder: r}
-		}
-		next.ServeHTTP(response, request)
-	})
-}
-
-type auditedResponse struct {
-	http.ResponseWriter
-	request   *http.Request
-	recorder  *ExportRecorder
-	isStarted bool
-}
-
-func (a *auditedResponse) Unwrap() http.ResponseWriter { return a.ResponseWriter }
-
-func (a *auditedResponse) WriteHeader(status int) {
-	a.recordStart(status)
-	a.ResponseWriter.WriteHeader(status)
-}
-
-func (a *auditedResponse) Write(data []byte) (int, error) {
-	a.recordStart(http.StatusOK)
-	return a.ResponseWriter.Write(data)
-}
-
-// recordStart relies on the handler to have parsed the form of a.request.
-func (a *auditedResponse) recordStart(status int) {
-	if a.isStarted {
-		return
-	}
-	a.isStarted = true
-	if path := a.request.URL.Path; status == http.StatusOK && (slices.Contains(rawPaths, path) || a.Header().Get("Content-Disposition") != "") {
-		a.recorder.recordRequest(security.GetCaller(a.request.Context()), path, describeForm(a.request.Form), nil)
-	}
-}
-
-// describeForm takes the parameters of a valid request, whose names are therefore few.
-func describeForm(form url.Values) details {
-	subject := details{}
-	for name, values := range form {
-		if text := strings.Join(values, " "); text != "" {
-			subject[limitText(name)] = limitText(text)
-		}
-		if len(values) > 1 {
-			subject[limitText(name)+"_count"] = strconv.Itoa(len(values))
-		}
-	}
-	if names := form["stream"]; len(names) == 1 {
-		subject["stream_id"] = series.IDFromName(names[0]).String()
-	}
-	return subject
 }

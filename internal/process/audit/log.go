@@ -1,7 +1,7 @@
 // Package audit records who changed or exported what, and whose credentials were refused.
 //
 // Invariant: an entry leaves the queue of a Log only when the object store has it, and
-// an operation begins only after that. An attestation and a revocation need only the queued entry, and an export waits for none.
+// an operation begins only after that. An attestation and a revocation need only the queued entry, and an export waits only briefly.
 package audit
 
 import (
@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,10 @@ import (
 const (
 	maxQueueBytes = 32 << 20
 	maxBatchBytes = 1 << 20
+	// Exports leave the rest of the queue to operations.
+	maxExportQueueBytes = maxQueueBytes / 2
+	// maxListedIDs bounds the IDs of an export in a reply and in the server's own log. Its object has all.
+	maxListedIDs = 6
 	// entryBytes and detailBytes estimate the memory of an entry, apart from the text of its details.
 	entryBytes  = 640
 	detailBytes = 48
@@ -115,10 +120,48 @@ func (l *Log) addEntry(entry series.AuditEntry) error {
 	if err := l.enqueueEntry(entry); err != nil {
 		return err
 	}
-	slog.Info("audit", "action", entry.Action, "actor", entry.Actor, "address", entry.Address, "via", entry.Via,
-		"details", entry.Details, "error", entry.Error)
+	logEntry("audit", entry)
 	l.hasWork.Notify()
 	return nil
+}
+
+func logEntry(message string, entry series.AuditEntry) {
+	slog.Info(message, "action", entry.Action, "actor", entry.Actor, "address", entry.Address, "via", entry.Via,
+		"details", limitListedIDs(entry.Details, series.StreamID{}), "error", entry.Error)
+}
+
+// limitListedIDs returns subject with at most maxListedIDs in stream_id. They include selected if subject does.
+func limitListedIDs(subject details, selected series.StreamID) details {
+	ids := strings.SplitN(subject["stream_id"], " ", maxListedIDs+1)
+	if len(ids) <= maxListedIDs {
+		return subject
+	}
+	if text := selected.String(); strings.Contains(ids[maxListedIDs], text) {
+		ids[0] = text
+	}
+	subject = maps.Clone(subject)
+	subject["stream_id"] = strings.Join(ids[:maxListedIDs], " ")
+	return subject
+}
+
+func (l *Log) hasRoomForExports() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queueBytes < maxExportQueueBytes
+}
+
+// getLastTime returns the time of the last queued entry.
+func (l *Log) getLastTime() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastTime
+}
+
+// isStored reports whether the entries up to lastTime are stored.
+func (l *Log) isStored(lastTime int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.queue) == 0 || l.queue[0].Time > lastTime
 }
 
 func (l *Log) enqueueEntry(entry series.AuditEntry) error {
@@ -173,9 +216,14 @@ func (l *Log) checkProgressLocked() error {
 
 // waitUntilStored returns nil when the earlier entries are stored. It fails if the sink stalls.
 func (l *Log) waitUntilStored(ctx context.Context) error {
+	return l.waitUntilStoredThrough(ctx, l.getLastTime())
+}
+
+// waitUntilStoredThrough is waitUntilStored for the entries up to lastTime.
+func (l *Log) waitUntilStoredThrough(ctx context.Context, lastTime int64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for lastTime := l.lastTime; len(l.queue) > 0 && l.queue[0].Time <= lastTime; {
+	for len(l.queue) > 0 && l.queue[0].Time <= lastTime {
 		if err := cmp.Or(l.checkProgressLocked(), ctx.Err()); err != nil {
 			return series.AsError(err)
 		}

@@ -91,7 +91,7 @@ func describeMutation(mutation *pb.Mutation, stream series.Stream) details {
 	if mutation.Kind == pb.Mutation_KIND_UPDATE_TAGS {
 		subject := describeStream(stream)
 		for key, value := range stream.Tags {
-			subject["tag:"+key] = value
+			subject["tag:"+limitText(key)] = limitText(value)
 		}
 		return subject
 	}

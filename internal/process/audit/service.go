@@ -35,7 +35,7 @@ func (s *Service) StoreAuditEntries(ctx context.Context, request *pb.AuditEntrie
 
 // ReadAuditLog returns the stored entries of all servers.
 func (s *Service) ReadAuditLog(ctx context.Context, request *pb.ReadAuditLogRequest) (_ *pb.AuditEntries, err error) {
-	filter := series.AuditFilter{Action: series.AuditAction(request.Action), Actor: request.Actor, Limit: int(request.Limit)}
+	filter := series.AuditFilter{Action: series.AuditAction(request.Action), Actor: request.Actor, StreamName: request.StreamName, Limit: int(request.Limit)}
 	if request.Interval != nil {
 		filter.Interval = new(request.Interval.ToSeries())
 	}

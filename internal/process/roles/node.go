@@ -44,6 +44,9 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 	config.Address = env.Address
 	config.Location = env.Location
 	config.ApplyWorkerCount = min(runtime.GOMAXPROCS(0)/2, maxApplyWorkers)
+	exports := &audit.ExportRecorder{Log: env.Audit, IsPermitted: func() bool { return access.IsFinalized(env.Policy.Cluster) }}
+	defer context.AfterFunc(ctx, exports.Stop)()
+	defer exports.Stop()
 	component, err := node.Open(ctx, node.Dependencies{
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Stores: stores,
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) node.TreeStore {
@@ -54,7 +57,10 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 		EncodeParquet:       table.EncodeParquet,
 		IsAuditObjectIntact: audit.IsIntact,
 		ReadFlags:           newPeers(env, "").ReadFlags,
-		FinishRequests:      env.FinishRequests,
+		FinishRequests: func(ctx context.Context) {
+			env.FinishRequests(ctx)
+			exports.Stop() // The node can store entries only until this returns.
+		},
 	}, config)
 	if err != nil {
 		return err
@@ -64,8 +70,6 @@ func RunNode(ctx context.Context, env *server.Environment, stores []storeset.Con
 		connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) },
 	}
 	defer api.close()
-	exports := &audit.ExportRecorder{Log: env.Audit, IsPermitted: func() bool { return access.IsFinalized(env.Policy.Cluster) }}
-	defer context.AfterFunc(ctx, exports.Flush)()
 	devices := devicehealth.NewTracker(task.System, env.Config, config.Address)
 	go devices.Run(ctx)
 	serveNode(env, component, config, exports, devices)

@@ -139,6 +139,7 @@ func (r Reader) fetchUncheckedPages(ctx context.Context, query *pb.QueryRequest,
 // FetchFirstPages returns the first page of each of ids, of about pageBytes. With 0, the owners choose the size.
 func (r Reader) FetchFirstPages(ctx context.Context, query *pb.QueryRequest, ids []series.StreamID, interval series.Interval, pageBytes int,
 ) ([]*pb.Page, error) {
+	reportRead(ctx, query, ids)
 	cursors := newCursors(ids, interval)
 	if err := r.fetchPages(ctx, query, cursors, pageBytes); err != nil {
 		return nil, err
@@ -162,6 +163,7 @@ type startedGroup struct {
 // ScanPages yields all pages of the first stream, then those of the second, and so on, in bounded memory. Each stream has
 // at least one page. An error is the last element. Later rounds and groups are fetched while the caller consumes a page.
 func (r Reader) ScanPages(ctx context.Context, query *pb.QueryRequest, ids []series.StreamID, interval series.Interval) iter.Seq2[pagePart, error] {
+	reportRead(ctx, query, ids)
 	return func(yield func(pagePart, error) bool) {
 		if err := interval.Validate(); err != nil {
 			yield(pagePart{}, err)
