@@ -16,12 +16,16 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// The columns of pb.SegmentIndex are its fields from firstColumnField on. The last one has the marks, and is not packed.
-const (
-	firstColumnField protowire.Number = 3
-	columnCount                       = 8
+// The columns of pb.SegmentIndex are its fields from firstColumnField on.
+const firstColumnField protowire.Number = 3
 
-	rangesColumn, epochsColumn, sizesColumn, marksColumn = 0, 1, 2, columnCount - 1
+// The indexes of some columns. That of the marks is not packed.
+const (
+	rangesColumn = 0
+	epochsColumn = 1
+	sizesColumn  = 2
+	marksColumn  = 7
+	columnCount  = 8
 )
 
 // elementSizes has the size of the elements of each column, or zero if that varies.
