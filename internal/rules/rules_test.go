@@ -234,12 +234,31 @@ func TestDamagedState(t *testing.T) {
 		actual, err := state.peekEvents("webhook/r", 100)
 		require.NoError(t, err, name)
 		if _, err := os.Stat(path + ".damaged"); err == nil {
-			assert.Empty(t, actual, name)
+			assert.Subset(t, events, actual, name)
 		} else {
 			assert.Equal(t, events, actual, name)
 		}
 		require.NoError(t, state.Close())
 	}
+}
+
+func TestDamagedStateKeepsIntactEvents(t *testing.T) {
+	path := filepath.Join(t.TempDir(), stateFileName)
+	state, err := OpenState(filepath.Dir(path), discardingLogger)
+	require.NoError(t, err)
+	events := []event{{ID: "delivered", Value: []byte("1")}, {ID: "first", Value: []byte("2")}, {ID: "damaged", Value: []byte("3")}, {ID: "last", Value: []byte("4")}}
+	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
+	require.NoError(t, state.removeEvents("webhook/r", 1))
+	require.NoError(t, state.Close())
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("damaged"), []byte("DAMAGED")), 0o600))
+	state, err = OpenState(filepath.Dir(path), discardingLogger)
+	require.NoError(t, err)
+	defer state.Close()
+	actual, err := state.peekEvents("webhook/r", 10)
+	require.NoError(t, err)
+	assert.Equal(t, []event{events[1], events[3]}, actual)
 }
 
 func TestAlarmWithWrongClock(t *testing.T) {

@@ -27,6 +27,7 @@ const (
 	stateVersion  = 1
 	checksumBytes = 8
 	recordBucket  = "records"
+	lockTimeout   = time.Second
 	// The keys of records, other than the IDs of alarm streams.
 	versionKey = "version"
 	derivedKey = "derived"
@@ -41,7 +42,7 @@ type State struct {
 	flagged  map[series.StreamID]*flaggedTimes
 }
 
-// OpenState opens or creates the state in directory, and locks it. It renames a damaged file and starts with an empty one, so that the alarms still run.
+// OpenState opens or creates the state in directory, and locks it. It renames a damaged file and starts with only its intact undelivered alarms, so that the alarms still run.
 func OpenState(directory string, logger *slog.Logger) (*State, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -51,12 +52,14 @@ func OpenState(directory string, logger *slog.Logger) (*State, error) {
 	if errors.Is(err, bbolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("another process uses %s", path)
 	}
+	var salvaged map[string][]event
 	_, isSystemError := errors.AsType[syscall.Errno](err)
 	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isSystemError && !isPathError {
 		damagedPath := path + ".damaged"
-		logger.Error("the state is damaged, so it starts empty, and its undelivered alarms are not sent", "renamed_to", damagedPath, "error", err)
+		logger.Error("the state is damaged, so it keeps only those undelivered alarms that are intact", "renamed_to", damagedPath, "error", err)
 		failureCounter.Inc()
 		if err = os.Rename(path, damagedPath); err == nil {
+			salvaged = salvageEvents(damagedPath)
 			database, err = openDatabase(path)
 		}
 	}
@@ -68,7 +71,7 @@ func OpenState(directory string, logger *slog.Logger) (*State, error) {
 		err = fmt.Errorf("%s has version %d, expected %d", database.Path(), version, stateVersion)
 	}
 	if err == nil {
-		err = s.save(map[string]any{versionKey: version}, nil)
+		err = s.save(map[string]any{versionKey: version}, salvaged)
 	}
 	if err != nil {
 		database.Close()
@@ -88,7 +91,7 @@ func openDatabase(path string) (database *bbolt.DB, err error) {
 			database.Close()
 		}
 	}()
-	if database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second}); err != nil {
+	if database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout}); err != nil {
 		return nil, err
 	}
 	return database, database.View(func(transaction *bbolt.Tx) error {
@@ -97,7 +100,7 @@ func openDatabase(path string) (database *bbolt.DB, err error) {
 		}
 		err := transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, value []byte) error {
-				if len(value) < checksumBytes || binary.BigEndian.Uint64(value) != computeChecksum(bucketName, key, value[checksumBytes:]) {
+				if !hasChecksum(bucketName, key, value) {
 					return fmt.Errorf("a record of bucket %.80q has a wrong checksum", bucketName)
 				}
 				return nil
@@ -109,6 +112,10 @@ func openDatabase(path string) (database *bbolt.DB, err error) {
 		}
 		return err
 	})
+}
+
+func hasChecksum(bucketName, key, value []byte) bool {
+	return len(value) >= checksumBytes && binary.BigEndian.Uint64(value) == computeChecksum(bucketName, key, value[checksumBytes:])
 }
 
 func computeChecksum(parts ...[]byte) uint64 {

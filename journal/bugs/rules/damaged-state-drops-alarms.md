@@ -1,0 +1,11 @@
+# One damaged byte of `rules.db` dropped all undelivered alarms
+
+**Found by** an independent model tester, from the manual, which promised delivery at least once and also described this loss.
+
+**Cause.** Any damage replaced the file by an empty one. The alarms of a removed or renamed rule were already kept.
+
+**Fix.** The new file gets each queued alarm of the old one whose checksum is right. A scan of all bytes would find more, but also delivered alarms in free pages, and could send a `raised` without its `cleared`.
+
+**What remains.** The file is the only copy, so a damaged alarm is lost. So are those behind a damaged page of their queue, and all of a truncated file.
+
+**Test.** `TestDamagedStateKeepsIntactEvents`.
