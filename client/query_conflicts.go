@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/series"
@@ -40,12 +41,16 @@ func (c *Client) HasConflicts(ctx context.Context, ids []series.StreamID, interv
 
 // ScanConflicts yields the result of Conflicts as ScanWindows does.
 func (c *Client) ScanConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[[]series.Conflict], error] {
-	return c.reader.ScanConflicts(ctx, ids, interval)
+	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Conflict]], error) {
+		return query.Result[Part[[]series.Conflict]]{Parts: executor.Reader.ScanConflicts(ctx, ids, interval)}, nil
+	})
 }
 
 // Conflicts returns, for each of ids and in time order, where runs have different values in interval.
 func (c *Client) Conflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([][]series.Conflict, error) {
-	return source.CollectParts(c.ScanConflicts(ctx, ids, interval), len(ids))
+	return readUnexpired(c, interval.Start, func(c *Client) ([][]series.Conflict, error) {
+		return source.CollectParts(c.ScanConflicts(ctx, ids, interval), len(ids))
+	})
 }
 
 // PreferRun makes queries return the values of run wherever it is part of a conflict of one of ids in interval.

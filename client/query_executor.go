@@ -52,7 +52,7 @@ func scanWithWarnings[T any](ctx context.Context, c *Client, run func(context.Co
 		takeWarnings := executor.CollectWarnings()
 		executor.WatchExpiry()
 		for part, err := range scanResult(ctx, func(ctx context.Context) (query.Result[Part[T]], error) { return run(ctx, executor) }) {
-			if part.Warnings, lastIndex = takeWarnings(), part.StreamIndex; !yield(part, err) || err != nil {
+			if part.Warnings, lastIndex = append(part.Warnings, takeWarnings()...), part.StreamIndex; !yield(part, err) || err != nil {
 				return
 			}
 		}

@@ -19,7 +19,11 @@ func (c *Client) FindEvents(ctx context.Context, ids []series.StreamID, interval
 	plan, executor := c.newPlan(ids, interval), c.NewExecutor()
 	plan.Search = &search
 	takeWarnings := executor.CollectWarnings()
+	executor.WatchExpiry()
 	events, err := executor.FindEvents(ctx, plan)
+	if err == nil {
+		err = executor.CheckExpiry(ctx)
+	}
 	return events, takeWarnings(), err
 }
 
@@ -54,6 +58,10 @@ func (c *Client) CheckQuality(ctx context.Context, ids []series.StreamID, interv
 	plan, executor := c.newPlan(ids, interval), c.NewExecutor()
 	plan.Status.IsStrict = false
 	takeWarnings := executor.CollectWarnings()
+	executor.WatchExpiry()
 	reports, err := executor.CheckQuality(ctx, plan, check)
+	if err == nil {
+		err = executor.CheckExpiry(ctx)
+	}
 	return reports, takeWarnings(), err
 }

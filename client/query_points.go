@@ -28,11 +28,15 @@ func (c *Client) Raw(ctx context.Context, id series.StreamID, interval series.In
 
 // RawMany is Raw for each of ids. The results share one allocation.
 func (c *Client) RawMany(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
+	return readUnexpired(c, interval.Start, func(c *Client) ([]series.Points, error) { return c.collectPoints(ctx, ids, interval) })
+}
+
+func (c *Client) collectPoints(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
 	if !c.omitsFlaggedPoints {
 		return c.reader.RawMany(ctx, ids, interval)
 	}
 	results := make([]series.Points, len(ids))
-	for part, err := range c.ScanRaw(ctx, ids, interval) {
+	for part, err := range logPartWarnings(c.ScanRaw(ctx, ids, interval)) {
 		if err != nil {
 			return nil, err
 		}
@@ -62,6 +66,22 @@ func (c *Client) ScanRaw(ctx context.Context, ids []series.StreamID, interval se
 // only that of the columns. The rows are valid until the next iteration. If the
 // result is incomplete, the last element is an error.
 func (c *Client) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		isStopped := false
+		_, err := readUnexpired(c, interval.Start, func(c *Client) (_ struct{}, _ error) {
+			c.joinPoints(ctx, ids, interval, tolerance)(func(rows series.Rows, err error) bool {
+				isStopped = !yield(rows, err) || err != nil
+				return !isStopped
+			})
+			return
+		})
+		if err != nil && !isStopped {
+			yield(series.Rows{}, err)
+		}
+	}
+}
+
+func (c *Client) joinPoints(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
 	if !c.omitsFlaggedPoints || tolerance < 0 || len(ids) == 0 {
 		return c.reader.Join(ctx, ids, interval, tolerance)
 	}
@@ -73,7 +93,7 @@ func (c *Client) Join(ctx context.Context, ids []series.StreamID, interval serie
 // Nearest returns, for each of ids, the point next to timestamp in direction,
 // or nil if there is none.
 func (c *Client) Nearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
-	return c.reader.Nearest(ctx, ids, timestamp, direction)
+	return readUnexpired(c, timestamp, func(c *Client) ([]*series.Point, error) { return c.reader.Nearest(ctx, ids, timestamp, direction) })
 }
 
 // Earliest returns the first point of each of ids, or nil if it has none.

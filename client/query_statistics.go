@@ -34,7 +34,9 @@ func (c *Client) Windows(ctx context.Context, id series.StreamID, interval serie
 
 // WindowsMany is Windows for each of ids.
 func (c *Client) WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error) {
-	return source.CollectParts(c.ScanWindows(ctx, ids, interval, width), len(ids))
+	return readUnexpired(c, interval.Start, func(c *Client) ([][]series.Window, error) {
+		return source.CollectParts(logPartWarnings(c.ScanWindows(ctx, ids, interval, width)), len(ids))
+	})
 }
 
 // ScanWindows yields the result of WindowsMany in order, in bounded memory. A
@@ -71,11 +73,15 @@ func (c *Client) Completeness(ctx context.Context, ids []series.StreamID, interv
 	if _, err := source.NewCompletenessQuery(len(ids), rate, maxGaps); err != nil {
 		return nil, err
 	}
-	result, err := c.NewExecutor().MeasureCompleteness(ctx, c.newPlan(ids, interval), rate, maxGaps)
-	if err != nil {
-		return nil, err
-	}
-	return result.Reports, nil
+	return readUnexpired(c, interval.Start, func(c *Client) ([]series.CompletenessReport, error) {
+		executor := c.NewExecutor()
+		executor.ReportWarning = logUncertainFlags
+		result, err := executor.MeasureCompleteness(ctx, c.newPlan(ids, interval), rate, maxGaps)
+		if err != nil {
+			return nil, err
+		}
+		return result.Reports, nil
+	})
 }
 
 // Excursions returns, for each of ids, the maximal runs of consecutive points
@@ -85,21 +91,23 @@ func (c *Client) Completeness(ctx context.Context, ids []series.StreamID, interv
 // Without threshold.UsesStoredValues, it applies the calibration tags, and a sample
 // with a bad status word ends a run. docs/quantities.md defines both.
 func (c *Client) Excursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold) ([][]series.Excursion, error) {
-	return source.CollectParts(c.ScanExcursions(ctx, ids, interval, threshold), len(ids))
+	return readUnexpired(c, interval.Start, func(c *Client) ([][]series.Excursion, error) {
+		return source.CollectParts(logPartWarnings(c.ScanExcursions(ctx, ids, interval, threshold)), len(ids))
+	})
 }
 
 // ScanExcursions yields the result of Excursions as ScanWindows does. Without threshold.UsesStoredValues,
 // the warnings of its parts count the omitted samples, and name each stream that has no value to compare.
 func (c *Client) ScanExcursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
 ) iter.Seq2[Part[[]series.Excursion], error] {
-	return func(yield func(Part[[]series.Excursion], error) bool) {
-		switch err := cmp.Or(interval.Validate(), threshold.Validate(), c.CheckCoverage(interval)); {
-		case err != nil:
-			yield(Part[[]series.Excursion]{}, err)
-		case threshold.UsesStoredValues:
-			c.reader.ScanExcursions(ctx, ids, interval, threshold)(yield)
-		default:
-			c.NewExecutor().ScanExcursions(ctx, ids, interval, threshold, series.BadStatusMask, 0)(yield)
+	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (result query.Result[Part[[]series.Excursion]], _ error) {
+		if err := cmp.Or(interval.Validate(), threshold.Validate(), c.CheckCoverage(interval)); err != nil {
+			return result, err
+		} else if threshold.UsesStoredValues {
+			result.Parts = executor.Reader.ScanExcursions(ctx, ids, interval, threshold)
+		} else {
+			result.Parts = executor.ScanExcursions(ctx, ids, interval, threshold, series.BadStatusMask, 0)
 		}
-	}
+		return result, nil
+	})
 }

@@ -62,6 +62,7 @@ func (c *Client) PreviewRetentionRule(ctx context.Context, rule series.Retention
 
 // WithExpiryObserver returns a Client that calls observe when a result lacks data of a stream, because a retention rule has removed some
 // before end. That costs no further read. observe is called before the result is returned, possibly concurrently and repeatedly.
+// Its queries then return the remaining data. By default, a query that has no warnings fails with series.CodeInvalid, or logs the expiry if it has no start.
 // The result shares the connections of c, and is closed with c.
 func (c *Client) WithExpiryObserver(observe func(id series.StreamID, end int64)) *Client {
 	view := *c

@@ -40,10 +40,14 @@ func (c *Client) ListSnapshots(ctx context.Context) (snapshots []series.Snapshot
 
 // GetSnapshot returns the snapshot called name, or an error with series.CodeNotFound.
 func (c *Client) GetSnapshot(ctx context.Context, name string) (series.Snapshot, error) {
+	return c.fetchSnapshot(ctx, name, false)
+}
+
+func (c *Client) fetchSnapshot(ctx context.Context, name string, inspectsNames bool) (series.Snapshot, error) {
 	if err := series.ValidateSnapshotName(name); err != nil && !series.IsBackupSnapshotName(name) && !series.IsScanSnapshotName(name) {
 		return series.Snapshot{}, err
 	}
-	request := &pb.ListSnapshotsRequest{Name: name}
+	request := &pb.ListSnapshotsRequest{Name: name, InspectsNames: inspectsNames}
 	response, err := callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.ListSnapshots, request)
 	if err != nil {
 		return series.Snapshot{}, err
@@ -73,7 +77,7 @@ func (c *Client) DeleteSnapshotByID(ctx context.Context, id series.SnapshotID) e
 // OpenSnapshot returns a Client whose queries read the snapshot called name. They fail with
 // series.CodeNotFound once it is deleted. The result shares the connections of c, and is closed with c.
 func (c *Client) OpenSnapshot(ctx context.Context, name string) (*Client, error) {
-	snapshot, err := c.GetSnapshot(ctx, name)
+	snapshot, err := c.fetchSnapshot(ctx, name, true)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +85,7 @@ func (c *Client) OpenSnapshot(ctx context.Context, name string) (*Client, error)
 }
 
 // WithSnapshot is OpenSnapshot for a result of CreateSnapshot, GetSnapshot or ListSnapshots.
+// For a snapshot of release 0.4.0, use OpenSnapshot, which also finds the names with :: or @UUID that were deleted before the upgrade.
 func (c *Client) WithSnapshot(snapshot series.Snapshot) *Client {
 	view := *c
 	view.reader.Snapshot = snapshot

@@ -25,6 +25,9 @@ type Snapshot struct {
 	Interval  Interval
 	// The SizeBytes of a whole snapshot changes and must be measured. So must its counts, if they are zero.
 	Cost SnapshotCost
+	// HasUnlistedNames reports a snapshot without placement keys whose names resolve as in release 0.4.0. It has a stream
+	// that was deleted before the cluster listed the names of that release. Only the opening of a snapshot sets it.
+	HasUnlistedNames bool
 }
 
 // SnapshotCost says what a snapshot holds.

@@ -33,3 +33,36 @@ func AddNameFeatures(features formernames.Features) Decision {
 		return []Step{{Settings: &next}}, nil
 	}
 }
+
+func encodeReservedNames(names []string) formernames.Record {
+	if len(names) == 0 {
+		return ""
+	}
+	return formernames.None.WithNames(names)
+}
+
+// ReserveNames replaces the ReservedNames of base, which must be the present settings.
+func ReserveNames(base Settings, names []string) Decision {
+	return RequireSettings(base, func(state *State) ([]Step, error) {
+		next := state.Settings
+		if next.ReservedNames = encodeReservedNames(names); next == state.Settings {
+			return nil, nil
+		}
+		return []Step{{Settings: &next}}, nil
+	})
+}
+
+// AddReservedNames adds some of the ReservedNames of base to the record, and ends the reservation of the others. base must be the present settings.
+func AddReservedNames(base Settings, names []string) Decision {
+	if len(names) == 0 {
+		return ReserveNames(base, nil)
+	}
+	return RequireSettings(base, func(state *State) ([]Step, error) {
+		next := state.Settings
+		if next.FormerNames.MayHave(formernames.AddedNames) {
+			return nil, nil
+		}
+		next.FormerNames, next.ReservedNames = next.FormerNames.WithNames(names).WithFeatures(formernames.AddedNames), encodeReservedNames(names)
+		return []Step{{Settings: &next}}, nil
+	})
+}

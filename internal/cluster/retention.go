@@ -35,8 +35,10 @@ type Settings struct {
 	StoredUndoPeriod time.Duration
 	// FormerNames is empty until the cluster has listed them. Use State.GetFormerNames.
 	FormerNames formernames.Record
-	OwnIDs      ownids.Set
-	Unknown     UnknownFields
+	// ReservedNames has the names that are being added to FormerNames, or have been. No stream may have their derived IDs. It needs format version 6.
+	ReservedNames formernames.Record
+	OwnIDs        ownids.Set
+	Unknown       UnknownFields
 }
 
 // ListRetentionRules returns the rules in the order of their prefixes. It returns none if any is unreadable, because that one could keep more.

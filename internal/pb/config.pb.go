@@ -238,7 +238,8 @@ type SettingsRecord struct {
 	FormerNames []byte                 `protobuf:"bytes,3,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // Format version 5. See docs/internals/names.md.
 	// A RetentionRuleList with all rules but the one that `retention` stands for. Format version 5.
 	RetentionRules []byte `protobuf:"bytes,4,opt,name=retention_rules,json=retentionRules,proto3" json:"retention_rules,omitempty"`
-	OwnIds         []byte `protobuf:"bytes,8,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"` // Format version 6. See docs/internals/names.md.
+	OwnIds         []byte `protobuf:"bytes,8,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`                       // Format version 6. See docs/internals/names.md.
+	ReservedNames  []byte `protobuf:"bytes,12,opt,name=reserved_names,json=reservedNames,proto3" json:"reserved_names,omitempty"` // Likewise.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -304,6 +305,13 @@ func (x *SettingsRecord) GetRetentionRules() []byte {
 func (x *SettingsRecord) GetOwnIds() []byte {
 	if x != nil {
 		return x.OwnIds
+	}
+	return nil
+}
+
+func (x *SettingsRecord) GetReservedNames() []byte {
+	if x != nil {
+		return x.ReservedNames
 	}
 	return nil
 }
@@ -1178,14 +1186,15 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x12migrated_epoch_sum\x18\v \x01(\x04R\x10migratedEpochSum\x12\x1e\n" +
 	"\n" +
 	"promotions\x18\x14 \x03(\x06R\n" +
-	"promotions\"\xb4\x01\n" +
+	"promotions\"\xdb\x01\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +
 	"undoPeriod\x12!\n" +
 	"\fformer_names\x18\x03 \x01(\fR\vformerNames\x12'\n" +
 	"\x0fretention_rules\x18\x04 \x01(\fR\x0eretentionRules\x12\x17\n" +
-	"\aown_ids\x18\b \x01(\fR\x06ownIds\"b\n" +
+	"\aown_ids\x18\b \x01(\fR\x06ownIds\x12%\n" +
+	"\x0ereserved_names\x18\f \x01(\fR\rreservedNames\"b\n" +
 	"\x0fStoreListRecord\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x01 \x01(\x04R\tjoinCount\x120\n" +

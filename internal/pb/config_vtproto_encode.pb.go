@@ -139,6 +139,13 @@ func (m *SettingsRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReservedNames) > 0 {
+		i -= len(m.ReservedNames)
+		copy(dAtA[i:], m.ReservedNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReservedNames)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if len(m.OwnIds) > 0 {
 		i -= len(m.OwnIds)
 		copy(dAtA[i:], m.OwnIds)
@@ -890,6 +897,10 @@ func (m *SettingsRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.OwnIds)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ReservedNames)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}

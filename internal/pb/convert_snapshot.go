@@ -15,7 +15,7 @@ func NewSnapshot(snapshot series.Snapshot) *Snapshot {
 // ToSeries converts the message.
 func (x *Snapshot) ToSeries() series.Snapshot {
 	return series.Snapshot{ID: series.SnapshotID(x.GetId()), Name: x.GetName(), CreationTime: x.GetCreationTime(),
-		IsPartial: x.GetIsPartial(), Interval: x.GetInterval().ToSeries(), Cost: x.GetCost().ToSeries()}
+		IsPartial: x.GetIsPartial(), Interval: x.GetInterval().ToSeries(), Cost: x.GetCost().ToSeries(), HasUnlistedNames: x.GetHasUnlistedNames()}
 }
 
 // NewSnapshotCost converts cost to its message.

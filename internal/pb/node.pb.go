@@ -406,10 +406,15 @@ type ListFormerNamesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	// If not 0, the call lists nothing, and returns once the node has seen these features of the record.
-	AwaitedFeatures uint32 `protobuf:"varint,2,opt,name=awaited_features,json=awaitedFeatures,proto3" json:"awaited_features,omitempty"`
-	ListsOwnIds     bool   `protobuf:"varint,3,opt,name=lists_own_ids,json=listsOwnIds,proto3" json:"lists_own_ids,omitempty"` // Format version 6: the response has only `own_ids`.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AwaitedFeatures    uint32 `protobuf:"varint,2,opt,name=awaited_features,json=awaitedFeatures,proto3" json:"awaited_features,omitempty"`
+	ListsOwnIds        bool   `protobuf:"varint,3,opt,name=lists_own_ids,json=listsOwnIds,proto3" json:"lists_own_ids,omitempty"`                      // Format version 6: the response has only `own_ids`.
+	ListsUnlistedNames bool   `protobuf:"varint,4,opt,name=lists_unlisted_names,json=listsUnlistedNames,proto3" json:"lists_unlisted_names,omitempty"` // Format version 6: the response has only the former `names` that the record lacks.
+	// Format version 6: the response has only those of these `names` whose derived IDs are in use, once the node has settings_revision.
+	ProbedNames            []string `protobuf:"bytes,5,rep,name=probed_names,json=probedNames,proto3" json:"probed_names,omitempty"`
+	SettingsRevision       int64    `protobuf:"varint,6,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	ListsTaggedStatusNames bool     `protobuf:"varint,7,opt,name=lists_tagged_status_names,json=listsTaggedStatusNames,proto3" json:"lists_tagged_status_names,omitempty"` // The response has only the `names` that tags select as status streams, apart from usual ones.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ListFormerNamesRequest) Reset() {
@@ -463,12 +468,41 @@ func (x *ListFormerNamesRequest) GetListsOwnIds() bool {
 	return false
 }
 
+func (x *ListFormerNamesRequest) GetListsUnlistedNames() bool {
+	if x != nil {
+		return x.ListsUnlistedNames
+	}
+	return false
+}
+
+func (x *ListFormerNamesRequest) GetProbedNames() []string {
+	if x != nil {
+		return x.ProbedNames
+	}
+	return nil
+}
+
+func (x *ListFormerNamesRequest) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *ListFormerNamesRequest) GetListsTaggedStatusNames() bool {
+	if x != nil {
+		return x.ListsTaggedStatusNames
+	}
+	return false
+}
+
 type ListFormerNamesResponse struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprints           []uint64               `protobuf:"fixed64,1,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                                                   // At most one more than a record can have.
 	Features               uint32                 `protobuf:"varint,2,opt,name=features,proto3" json:"features,omitempty"`                                                                   // As in the record.
 	MisleadingFingerprints []uint64               `protobuf:"fixed64,3,rep,packed,name=misleading_fingerprints,json=misleadingFingerprints,proto3" json:"misleading_fingerprints,omitempty"` // At most as many as a record can have.
 	OwnIds                 []byte                 `protobuf:"bytes,4,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`                                                          // As in a SettingsRecord.
+	Names                  []string               `protobuf:"bytes,5,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -527,6 +561,13 @@ func (x *ListFormerNamesResponse) GetMisleadingFingerprints() []uint64 {
 func (x *ListFormerNamesResponse) GetOwnIds() []byte {
 	if x != nil {
 		return x.OwnIds
+	}
+	return nil
+}
+
+func (x *ListFormerNamesResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
 	}
 	return nil
 }
@@ -1376,16 +1417,21 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
-	"\blocation\x18\x05 \x01(\tR\blocation\"\x7f\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\"\xbc\x02\n" +
 	"\x16ListFormerNamesRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12)\n" +
 	"\x10awaited_features\x18\x02 \x01(\rR\x0fawaitedFeatures\x12\"\n" +
-	"\rlists_own_ids\x18\x03 \x01(\bR\vlistsOwnIds\"\xab\x01\n" +
+	"\rlists_own_ids\x18\x03 \x01(\bR\vlistsOwnIds\x120\n" +
+	"\x14lists_unlisted_names\x18\x04 \x01(\bR\x12listsUnlistedNames\x12!\n" +
+	"\fprobed_names\x18\x05 \x03(\tR\vprobedNames\x12+\n" +
+	"\x11settings_revision\x18\x06 \x01(\x03R\x10settingsRevision\x129\n" +
+	"\x19lists_tagged_status_names\x18\a \x01(\bR\x16listsTaggedStatusNames\"\xc1\x01\n" +
 	"\x17ListFormerNamesResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x01(\rR\bfeatures\x127\n" +
 	"\x17misleading_fingerprints\x18\x03 \x03(\x06R\x16misleadingFingerprints\x12\x17\n" +
-	"\aown_ids\x18\x04 \x01(\fR\x06ownIds\"{\n" +
+	"\aown_ids\x18\x04 \x01(\fR\x06ownIds\x12\x14\n" +
+	"\x05names\x18\x05 \x03(\tR\x05names\"{\n" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +

@@ -22,15 +22,16 @@ const (
 )
 
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	CreationTime  int64                  `protobuf:"fixed64,3,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"` // In Unix nanoseconds.
-	IsPartial     bool                   `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	Interval      *Interval              `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
-	Cost          *SnapshotCost          `protobuf:"bytes,6,opt,name=cost,proto3" json:"cost,omitempty"` // A whole snapshot has only the counts, from format version 3.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	CreationTime     int64                  `protobuf:"fixed64,3,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"` // In Unix nanoseconds.
+	IsPartial        bool                   `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	Interval         *Interval              `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	Cost             *SnapshotCost          `protobuf:"bytes,6,opt,name=cost,proto3" json:"cost,omitempty"`                                                    // A whole snapshot has only the counts, from format version 3.
+	HasUnlistedNames bool                   `protobuf:"varint,7,opt,name=has_unlisted_names,json=hasUnlistedNames,proto3" json:"has_unlisted_names,omitempty"` // See series.Snapshot. It is never stored.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -103,6 +104,13 @@ func (x *Snapshot) GetCost() *SnapshotCost {
 		return x.Cost
 	}
 	return nil
+}
+
+func (x *Snapshot) GetHasUnlistedNames() bool {
+	if x != nil {
+		return x.HasUnlistedNames
+	}
+	return false
 }
 
 type SnapshotCost struct {
@@ -322,7 +330,8 @@ func (x *CreateSnapshotRequest) GetAllowsMissingStreams() bool {
 
 type ListSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // If not empty, only this snapshot is listed.
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                         // If not empty, only this snapshot is listed.
+	InspectsNames bool                   `protobuf:"varint,2,opt,name=inspects_names,json=inspectsNames,proto3" json:"inspects_names,omitempty"` // With name, the result has has_unlisted_names. That can need the object store.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +371,13 @@ func (x *ListSnapshotsRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ListSnapshotsRequest) GetInspectsNames() bool {
+	if x != nil {
+		return x.InspectsNames
+	}
+	return false
 }
 
 type ListSnapshotsResponse struct {
@@ -612,7 +628,7 @@ var File_phasordb_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1aphasordb/v1/snapshot.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/ticket.proto\"\xd4\x01\n" +
+	"\x1aphasordb/v1/snapshot.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/ticket.proto\"\x82\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -620,7 +636,8 @@ const file_phasordb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x121\n" +
 	"\binterval\x18\x05 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12-\n" +
-	"\x04cost\x18\x06 \x01(\v2\x19.phasordb.v1.SnapshotCostR\x04cost\"q\n" +
+	"\x04cost\x18\x06 \x01(\v2\x19.phasordb.v1.SnapshotCostR\x04cost\x12,\n" +
+	"\x12has_unlisted_names\x18\a \x01(\bR\x10hasUnlistedNames\"q\n" +
 	"\fSnapshotCost\x12!\n" +
 	"\fstream_count\x18\x01 \x01(\x04R\vstreamCount\x12\x1f\n" +
 	"\vpoint_count\x18\x02 \x01(\x04R\n" +
@@ -641,9 +658,10 @@ const file_phasordb_v1_snapshot_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12<\n" +
 	"\tselection\x18\x03 \x01(\v2\x1e.phasordb.v1.SnapshotSelectionR\tselection\x12/\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\x124\n" +
-	"\x16allows_missing_streams\x18\x05 \x01(\bR\x14allowsMissingStreams\"*\n" +
+	"\x16allows_missing_streams\x18\x05 \x01(\bR\x14allowsMissingStreams\"Q\n" +
 	"\x14ListSnapshotsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0einspects_names\x18\x02 \x01(\bR\rinspectsNames\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.phasordb.v1.SnapshotR\tsnapshots\"'\n" +
 	"\x15DeleteSnapshotRequest\x12\x0e\n" +

@@ -47,6 +47,16 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnlistedNames {
+		i--
+		if m.HasUnlistedNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Cost != nil {
 		size, err := m.Cost.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -173,6 +183,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.Cost != nil {
 		l = m.Cost.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasUnlistedNames {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -78,7 +78,7 @@ func measureActivity(ctx context.Context, connection *client.Client, ids []serie
 		}
 		return activity, err
 	}
-	points, err := connection.Nearest(ctx, ids, replayed.Start, series.Forward)
+	points, err := connection.NewExecutor().Reader.Nearest(ctx, ids, replayed.Start, series.Forward)
 	for index, point := range points {
 		if point == nil || point.Time >= replayed.End {
 			activity[ids[index]] = series.MinTime

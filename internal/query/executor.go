@@ -63,6 +63,9 @@ func (e *Executor) CollectWarnings() (take func() []series.Warning) {
 
 func (e *Executor) newQuantityReader(statusMask uint32) quantity.Reader {
 	reader := quantity.Reader{Source: e.Reader.WithArithmeticMeans(), StatusMask: statusMask}
+	if e.expiry != nil {
+		reader.ObserveUncertainFlags = e.expiry.addUncertainStatus
+	}
 	if e.JoinLimit != nil {
 		reader.Source = quantity.LimitJoins(reader.Source, *e.JoinLimit)
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,6 +22,8 @@ type expiryWatch struct {
 	// ends has, for each stream, the time before which data is missing.
 	ends       map[series.StreamID]int64
 	isReported bool
+	// uncertainName is that of a status stream whose flags may differ from those of kept statistics, or empty.
+	uncertainName string
 }
 
 // WatchExpiry makes the query warn of expired data. It must precede the query, which CheckExpiry must follow. WatchConflicts includes both.
@@ -42,13 +45,30 @@ func (w *expiryWatch) copyEnds() map[series.StreamID]int64 {
 	return maps.Clone(w.ends)
 }
 
-// CheckExpiry adds one warning for all streams whose pages so far have lacked expired data, unless it has already added one.
-func (e *Executor) CheckExpiry(ctx context.Context) error {
-	if e.expiry == nil || e.expiry.isReported || e.isOwner {
+func (w *expiryWatch) addUncertainStatus(name string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.uncertainName = cmp.Or(w.uncertainName, name)
+}
+
+func (w *expiryWatch) listFlagWarnings() []series.Warning {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.uncertainName == "" {
 		return nil
 	}
+	return []series.Warning{{Code: series.WarningFlaggedSamples, Name: w.uncertainName, Message: fmt.Sprintf(
+		"the result may include flagged samples: %s has more flags than the statistics of expired points exclude", w.uncertainName)}}
+}
+
+// CheckExpiry adds one warning for all streams whose pages so far have lacked expired data, unless it has already added one.
+func (e *Executor) CheckExpiry(ctx context.Context) error {
+	if e.expiry == nil || e.isOwner {
+		return nil
+	}
+	e.addWarnings(e.expiry.listFlagWarnings()...)
 	ends := e.expiry.copyEnds()
-	if len(ends) == 0 {
+	if len(ends) == 0 || e.expiry.isReported {
 		return nil
 	}
 	e.expiry.isReported = true
@@ -66,6 +86,7 @@ func (e *Executor) CheckExpiry(ctx context.Context) error {
 
 // markPages passes what an owner's reads have observed to the caller. Any stream that is not among ids is a status stream, which all of them may have.
 func (w *expiryWatch) markPages(ids []series.StreamID, pages []*pb.Page) {
+	pages[0].Warnings = append(pages[0].Warnings, pb.NewWarnings(w.listFlagWarnings())...)
 	ends := w.copyEnds()
 	for index, id := range ids {
 		if end, isObserved := ends[id]; isObserved {

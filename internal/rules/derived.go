@@ -110,7 +110,7 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 			ids, owners = append(append(ids, planned.output.ID), planned.inputIDs...), append(owners, slices.Repeat([]int{index}, 1+len(planned.inputIDs))...)
 		}
 	}
-	points, err := r.connection.Earliest(ctx, ids)
+	points, err := r.connection.NewExecutor().Reader.Nearest(ctx, ids, series.MinTime, series.Forward)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/bench/fault"
 	"github.com/phasordb/phasordb/test/bench/host"
 	"github.com/phasordb/phasordb/test/bench/link"
@@ -82,6 +83,9 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 	}
 	if e.client, err = client.Connect(ctx, e.url, e.getClientOptions(queryClientIndex)); err != nil {
 		return err
+	}
+	if w.Cluster.Retention > 0 { // The checks allow for expired points.
+		e.client = e.client.WithExpiryObserver(func(series.StreamID, int64) {})
 	}
 	if e.local != nil && w.Cluster.Retention > 0 {
 		if err := e.client.SetRetention(ctx, time.Duration(w.Cluster.Retention)); err != nil {

@@ -91,6 +91,11 @@ func (u *nameUpgrade) upgradeServers(names ...string) {
 	u.t.Helper()
 	script := fmt.Sprintf("#!/bin/sh\nPHASORDB_INFLUX_BUCKET_ORG=grid=north exec %q \"$@\"\n", clustertest.Binary(u.t))
 	require.NoError(u.t, renameio.WriteFile(u.binaryLink, []byte(script), 0o700))
+	u.restartServers(names...)
+}
+
+func (u *nameUpgrade) restartServers(names ...string) {
+	u.t.Helper()
 	for _, name := range names {
 		require.NoError(u.t, u.cluster.Terminate(name))
 		require.NoError(u.t, u.cluster.Restart(name))

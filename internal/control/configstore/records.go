@@ -89,7 +89,7 @@ func encodeReplica(r *cluster.Replica) string {
 
 func encodeSettings(s *cluster.Settings) string {
 	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod), FormerNames: []byte(s.FormerNames),
-		RetentionRules: []byte(s.RetentionRules), OwnIds: []byte(s.OwnIDs)}) + s.Unknown
+		RetentionRules: []byte(s.RetentionRules), OwnIds: []byte(s.OwnIDs), ReservedNames: []byte(s.ReservedNames)}) + s.Unknown
 }
 
 // decodeState decodes a listing of statePrefix.
@@ -228,7 +228,8 @@ func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
 	}
 	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention), RetentionRules: string(record.RetentionRules),
 		StoredUndoPeriod: time.Duration(record.UndoPeriod), FormerNames: formernames.Record(record.FormerNames), OwnIDs: ownids.Set(record.OwnIds),
-		Unknown: record.GetUnknownFields()}
+		ReservedNames: formernames.Record(record.ReservedNames),
+		Unknown:       record.GetUnknownFields()}
 	return nil
 }
 

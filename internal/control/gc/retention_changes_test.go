@@ -3,11 +3,15 @@
 package gc_test
 
 import (
+	"cmp"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -51,6 +55,10 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("RemovalPredictsUnnamedStreams", f.testRemovalPredictsUnnamedStreams)
 	t.Run("FlagsAfterAnEarlierRule", f.testFlagsAfterAnEarlierRule)
 	t.Run("OpenEndWarns", f.testOpenEndWarns)
+	t.Run("GoClientReportsExpiry", f.testGoClientReportsExpiry)
+	t.Run("TaggedStatusStreamKeepsWords", f.testTaggedStatusStreamKeepsWords)
+	t.Run("MissingWordsWarn", f.testMissingWordsWarn)
+	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
 }
 
 func (f *expiryFixture) testRemovalPredictsUnnamedStreams(t *testing.T) {
@@ -89,4 +97,95 @@ func (f *expiryFixture) testOpenEndWarns(t *testing.T) {
 		_, warnings, _ := f.get("%s&stream=%s&start=%d", query, voltage.Name, f.hour.Start)
 		require.Contains(t, warnings, "expired", query)
 	}
+}
+
+func (f *expiryFixture) testGoClientReportsExpiry(t *testing.T) {
+	ctx, voltage := t.Context(), series.Named("go/V")
+	f.writeSamples(t, voltage, 1, 2)
+	f.setRule(t, series.RetentionRule{Prefix: "go/", RawAge: time.Hour})
+	f.waitForExpiry(t, voltage)
+	ids, threshold := []series.StreamID{voltage.ID}, series.Threshold{Value: 1}
+	getError := func(_ any, err error) error { return err }
+	listErrors := func(c *client.Client) []error {
+		var joinError error
+		for _, err := range c.Join(ctx, ids, f.hour, 0) {
+			joinError = cmp.Or(joinError, err)
+		}
+		return []error{joinError, getError(c.Raw(ctx, voltage.ID, f.hour)), getError(c.WithoutFlaggedSamples().Raw(ctx, voltage.ID, f.hour)),
+			getError(c.Windows(ctx, voltage.ID, f.hour, time.Minute)), getError(c.Nearest(ctx, ids, f.hour.Start, series.Forward)),
+			getError(c.Completeness(ctx, ids, f.hour, 1, 0)), getError(c.Excursions(ctx, ids, f.hour, threshold)), getError(c.Conflicts(ctx, ids, f.hour))}
+	}
+	for index, err := range listErrors(f.client) {
+		require.ErrorContains(t, err, "has expired", "query %d", index)
+	}
+	require.NoError(t, cmp.Or(listErrors(f.client.WithExpiryObserver(func(series.StreamID, int64) {}))...))
+	_, eventWarnings, err := f.client.FindEvents(ctx, ids, f.hour, series.EventSearch{Threshold: threshold})
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(eventWarnings), series.WarningExpired)
+	_, qualityWarnings, err := f.client.CheckQuality(ctx, ids, f.hour, series.QualityCheck{})
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(qualityWarnings), series.WarningExpired)
+}
+
+func (f *expiryFixture) testTaggedStatusStreamKeepsWords(t *testing.T) {
+	words, voltage := series.Named("tagged/quality"), series.Named("tagged/V")
+	voltage.Tags = map[string]string{"status_stream": words.Name}
+	f.writeSamples(t, words, 0, 0x8000, 0)
+	f.writeSamples(t, voltage, 7200, 0, 7200)
+	preview, err := f.client.PreviewRetentionRule(t.Context(), newSummarizingRule("tagged/"), false)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, preview.ExpiringStreamCount)
+	f.setRule(t, newSummarizingRule("tagged/"))
+	f.waitForExpiry(t, voltage)
+	windows, err := f.client.Windows(t.Context(), voltage.ID, f.hour, time.Hour)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, windows[0].Count)
+}
+
+func (f *expiryFixture) testMissingWordsWarn(t *testing.T) {
+	for _, prefix := range []string{"words/a/", "words/b::"} {
+		status, voltage := series.Named(prefix+"status"), series.Named(prefix+"V")
+		requireWarning := func(kind string, expectsWarning bool) {
+			t.Helper()
+			code, warnings, body := f.get("%s&stream=%s&start=%d&end=%d", kind, voltage.Name, f.hour.Start, f.hour.End)
+			require.Equal(t, 200, code, body)
+			require.Equal(t, expectsWarning, strings.Contains(warnings, "has no status words"), "%s of %s: %s", kind, voltage.Name, warnings)
+		}
+		f.writeSamples(t, status, 0)
+		f.writeSamples(t, voltage, 7200, 0, 7200)
+		for _, kind := range []string{"windows?width=1h", "excursions?below=10", "completeness?rate=1"} {
+			requireWarning(kind, true)
+		}
+		f.writeSamples(t, status, 0, 0x8000, 0)
+		f.setRule(t, newSummarizingRule(prefix))
+		f.waitForExpiry(t, voltage)
+		requireWarning("windows?width=1h", false)
+		flaggedTime := f.hour.Start + int64(time.Second)
+		ack, err := f.writer.DeleteInterval(t.Context(), status, series.Interval{Start: flaggedTime, End: flaggedTime + 1})
+		require.NoError(t, err)
+		require.NoError(t, ack.Wait(t.Context()))
+		requireWarning("windows?width=1h", true)
+	}
+}
+
+func (f *expiryFixture) testDeletionWithinAKeptWindow(t *testing.T) {
+	voltage := series.Named("deleted/V")
+	f.writeSamples(t, voltage, make([]float64, 180)...)
+	f.setRule(t, newSummarizingRule("deleted/"))
+	deleteSeconds := func(start, end time.Duration) error {
+		ack, err := f.writer.DeleteInterval(t.Context(), voltage, series.Interval{Start: f.hour.Start + int64(start*time.Second), End: f.hour.Start + int64(end*time.Second)})
+		require.NoError(t, err)
+		return ack.Wait(t.Context())
+	}
+	require.ErrorContains(t, deleteSeconds(70, 71), "multiples of 1m0s", "the points are due, or have expired")
+	f.waitForExpiry(t, voltage)
+	require.NoError(t, f.client.SetRetention(t.Context(), 0))
+	for _, refused := range [][2]time.Duration{{70, 71}, {60, 61}, {119, 120}} {
+		err := deleteSeconds(refused[0], refused[1])
+		require.True(t, series.HasCode(err, series.CodeInvalid), "%d: %v", refused, err)
+	}
+	require.NoError(t, deleteSeconds(-5, 60))
+	windows, err := f.client.Windows(t.Context(), voltage.ID, f.hour, time.Hour)
+	require.NoError(t, err)
+	require.EqualValues(t, 120, windows[0].Count)
 }

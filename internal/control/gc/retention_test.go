@@ -25,7 +25,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // The devices have 120 frames a second in the first deviceSeconds of each of these hours before the test. The rules keep the points of the last.
@@ -235,7 +234,7 @@ func TestRetentionRules(t *testing.T) {
 		c.requireOutput("1s:1d", "retention", "set", "--prefix", "dist/", "--raw", "4h", "--statistics", "1s:1d", "--yes")
 		waitForPoints(17)
 		require.Eventually(t, func() bool {
-			windows, err := c.client.Windows(ctx, ids[1], series.Interval{Start: start, End: end}, time.Hour)
+			windows, err := c.client.WithExpiryObserver(func(series.StreamID, int64) {}).Windows(ctx, ids[1], series.Interval{Start: start, End: end}, time.Hour)
 			return err == nil && len(windows) == 2
 		}, waitTimeout, 100*time.Millisecond)
 		_, warnings, _ := c.get("windows?stream=dist/a/magnitude&width=1h")
@@ -318,7 +317,7 @@ func TestRuleAfterCorrections(t *testing.T) {
 }
 
 func TestStatusWordsAfterAnExpiry(t *testing.T) {
-	const flagged, movedFlag = 0x8000, "KnownIssueMovedFlag"
+	const flagged = 0x8000
 	c, ctx, start := startCluster(t), t.Context(), time.Now().Add(-72*time.Hour).Truncate(time.Hour).UnixNano()
 	absent := math.NaN()
 	tests := map[string]struct {
@@ -332,7 +331,7 @@ func TestStatusWordsAfterAnExpiry(t *testing.T) {
 		"a good word in a gap":   {[]float64{1, 2, 3}, []float64{flagged, absent, 0}, []float64{absent, 0}, 2},
 		"repeated words":         {[]float64{1, 2, 3}, []float64{flagged, 0, 0}, []float64{flagged, 0, 0}, 2},
 		"a flag without a value": {[]float64{1, absent, 3}, []float64{0, flagged, 0}, []float64{0}, 2},
-		movedFlag:                {[]float64{1, 2, 3}, []float64{flagged, 0, 0}, []float64{0, 0, flagged}, 0},
+		"a moved flag":           {[]float64{1, 2, 3}, []float64{flagged, 0, 0}, []float64{0, 0, flagged}, 0},
 	}
 	write := func(name string, values []float64) {
 		var points series.Points
@@ -357,13 +356,6 @@ func TestStatusWordsAfterAnExpiry(t *testing.T) {
 			}, waitTimeout, 100*time.Millisecond)
 			write(name+"/status", test.lateWords)
 			windows, err := c.client.Windows(ctx, id, series.Interval{Start: start, End: start + int64(time.Hour)}, time.Minute)
-			if name == movedFlag {
-				if err == nil && windows[0].Max == 3 {
-					err = fmt.Errorf("the window includes the flagged sample: %+v", windows[0])
-				}
-				expectedfailure.RequireFailure(t, err, "includes the flagged sample")
-				return
-			}
 			if test.expectedCount == 0 {
 				require.ErrorContains(t, err, "status words have changed")
 				return

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -37,6 +38,8 @@ type Dependencies struct {
 	Network     peer.Network
 	ConfigStore ConfigStore
 	Objects     objectstore.Store
+	// ListStreams is that of tree.Store.
+	ListStreams func(context.Context, tree.RangeState, func(series.Stream) bool) ([]series.Stream, error)
 	// WaitUntilWritable returns the node's open journal, once the node may change Objects.
 	WaitUntilWritable func(context.Context) (cluster.JournalID, error)
 	// ResolveTicket returns the ticket of a call, or a new one if message is nil.
@@ -52,6 +55,8 @@ type Service struct {
 	mutex     sync.Mutex
 	isRunning map[series.SnapshotID]bool // The snapshots that this node is creating.
 	manifests []cachedManifest           // The most recently read one is last.
+	// hasUnlistedNames caches the results of HasUnlistedNames.
+	hasUnlistedNames map[series.SnapshotID]bool
 }
 
 type cachedManifest struct {
@@ -61,7 +66,7 @@ type cachedManifest struct {
 
 // NewService returns the service of a node, which must also call DeleteAbandoned for each of its journals.
 func NewService(dependencies Dependencies) *Service {
-	return &Service{Dependencies: dependencies, isRunning: map[series.SnapshotID]bool{}}
+	return &Service{Dependencies: dependencies, isRunning: map[series.SnapshotID]bool{}, hasUnlistedNames: map[series.SnapshotID]bool{}}
 }
 
 // ListSnapshots implements pbconnect.SnapshotServiceHandler.
@@ -76,7 +81,11 @@ func (s *Service) ListSnapshots(ctx context.Context, request *pb.ListSnapshotsRe
 			response.Snapshots = append(response.Snapshots, pb.NewSnapshot(record.Snapshot))
 		}
 	}
-	return response, nil
+	if request.InspectsNames && len(response.Snapshots) == 1 {
+		listed := response.Snapshots[0]
+		listed.HasUnlistedNames, err = s.HasUnlistedNames(ctx, series.SnapshotID(listed.Id))
+	}
+	return response, err
 }
 
 // DeleteSnapshot implements pbconnect.SnapshotServiceHandler.

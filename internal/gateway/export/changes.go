@@ -68,8 +68,10 @@ func (r *Request) warnOfChangedTags(ctx context.Context, streams []series.Stream
 func (r *Request) selectStreamsSince(ctx context.Context, selection query.Selection, since string) ([]series.Stream, error) {
 	selection.MustExist = false // A stream that does not exist may have been deleted.
 	streams, err := r.executor.SelectStreams(ctx, selection)
-	if err != nil || selection.Filter == nil {
-		return streams, err
+	if err != nil {
+		return nil, err
+	} else if selection.Filter == nil {
+		return streams, r.replaceUnlistedNames(ctx, streams, since)
 	}
 	deleted, matchCount, err := r.Client.SearchDeletedStreams(ctx, since, selection.Search, *selection.Filter, query.MaxSelectedStreams)
 	if matchCount > query.MaxSelectedStreams {
@@ -78,11 +80,34 @@ func (r *Request) selectStreamsSince(ctx context.Context, selection query.Select
 	if err != nil {
 		return nil, err
 	}
-	origin := query.Executor{Reader: r.executor.Reader, Memory: r.Memory}
-	if origin.Reader.Snapshot, err = r.Client.GetSnapshot(ctx, since); err != nil {
+	view, err := r.Client.OpenSnapshot(ctx, since)
+	if err != nil {
 		return nil, err
 	}
+	origin := query.Executor{Reader: r.executor.Reader.WithSnapshot(view.NewExecutor().Reader.Snapshot), Memory: r.Memory}
 	earlier, err := origin.SelectStreams(ctx, selection)
 	streams = series.SortStreams(slices.Concat(streams, earlier, deleted), 0)
 	return slices.CompactFunc(streams, func(a, b series.Stream) bool { return series.CompareStreams(a, b) == 0 }), err
+}
+
+// replaceUnlistedNames replaces each of streams whose name had another ID in a snapshot. That stream has been deleted since, so the name has changed at all times.
+func (r *Request) replaceUnlistedNames(ctx context.Context, streams []series.Stream, since string) error {
+	if !slices.ContainsFunc(streams, func(stream series.Stream) bool { return !series.IsPlainName(stream.Name) }) {
+		return nil
+	}
+	view, err := r.Client.OpenSnapshot(ctx, since)
+	if err != nil || !view.NewExecutor().Reader.Snapshot.HasUnlistedNames {
+		return err
+	}
+	ids := make([]series.StreamID, len(streams))
+	for index, stream := range streams {
+		ids[index] = series.LiteralID(stream.Name)
+	}
+	earlier, err := view.Describe(ctx, ids)
+	for index, stream := range earlier {
+		if stream != nil {
+			streams[index].ID = stream.ID
+		}
+	}
+	return err
 }

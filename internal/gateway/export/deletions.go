@@ -29,6 +29,9 @@ func parseDeletionFilter(ctx context.Context, c *client.Client, parameters url.V
 	if err != nil {
 		return filter, err
 	}
+	if err := replaceFormerNames(ctx, c, streams); err != nil {
+		return filter, err
+	}
 	filter = series.DeletionFilter{Streams: series.ListIDs(streams), Prefix: parameters.Get("prefix")}
 	for _, text := range parameters["deletion"] {
 		id, err := strconv.ParseUint(text, 16, 64)
@@ -43,6 +46,30 @@ func parseDeletionFilter(ctx context.Context, c *client.Client, parameters url.V
 		}
 	}
 	return filter, checkServerTimes(parameters, "since")
+}
+
+// replaceFormerNames replaces each of streams that has no deletion, if the stream that release 0.4.0 has stored under its name has one.
+func replaceFormerNames(ctx context.Context, c *client.Client, streams []series.Stream) error {
+	var filter series.DeletionFilter
+	for _, stream := range streams {
+		if !series.IsPlainName(stream.Name) {
+			filter.Streams = append(filter.Streams, stream.ID, series.LiteralID(stream.Name))
+		}
+	}
+	if len(filter.Streams) == 0 {
+		return nil
+	}
+	deletions, err := c.ListDeletions(ctx, filter)
+	hasDeletion := map[series.StreamID]bool{}
+	for _, deletion := range deletions {
+		hasDeletion[deletion.Stream.ID] = true
+	}
+	for index, stream := range streams {
+		if literalID := series.LiteralID(stream.Name); !hasDeletion[stream.ID] && hasDeletion[literalID] {
+			streams[index].ID = literalID
+		}
+	}
+	return err
 }
 
 // UndoDeletions undoes and returns the result of ListDeletions, which must not be empty.

@@ -132,8 +132,9 @@ func testFlaggedSamplesInGoClient(t *testing.T, connection *client.Client) {
 		windowCounts[part.StreamIndex] += len(part.Data)
 	}
 	assert.Equal(t, []int{3, 2}, windowCounts)
-	require.Len(t, warnings, 1)
+	require.Len(t, warnings, 2)
 	assert.EqualValues(t, 3, warnings[0].Count)
+	assert.Contains(t, warnings[1].Message, "p/status has no status words for at least 1 of them")
 
 	reports, err := connection.Completeness(t.Context(), ids, interval, 1e9, 0)
 	require.NoError(t, err)

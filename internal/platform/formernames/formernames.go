@@ -1,7 +1,7 @@
 // Package formernames records the stream names that a release up to 0.4.0 stored, and that now have a syntax:
 // KEY::REST and NAME@UUID. Those releases gave them their series.LiteralID, and they keep it.
 //
-// Invariant: a cluster stores the names of its Record once, after which no such stream is created. So a client
+// Invariant: a cluster stores the names of its Record once, after which no such stream is created. It adds only names without a derived stream. So a client
 // resolves names from its copy of the Record, and a name never has both a literal and a derived stream.
 package formernames
 
@@ -48,6 +48,8 @@ const (
 	InProgress = Record(rune(Listing)) + "\x00"
 	// None belongs to a cluster that was created at format version 5 or later.
 	None = Record(rune(Listed)) + "\x00"
+	// Unlisted applies to a snapshot in which any name can be a former one. It is never stored or sent.
+	Unlisted = Record(rune(TooMany)) + Record(rune(OwnStatusStreams|InfluxOrganizations|OwnIDs|OwnStatusConfirmed))
 )
 
 // IsFormer reports whether stream has the ID that a release up to 0.4.0 derives from its name, and a later one does not.
@@ -71,6 +73,8 @@ const (
 	OwnStatusConfirmed
 	// CheckedNames says that every owner compares the name of a mutation with the stored one. Only the routes of format version 6 have it.
 	CheckedNames
+	// AddedNames says that the record has got the names that the listing of release 0.5.0 has omitted. It makes clients replace their copies.
+	AddedNames
 )
 
 // OrganizationTag records the InfluxDB organization that has created a stream.
@@ -120,6 +124,18 @@ func NewRecord(fingerprints, misleadingFingerprints []uint64, features Features)
 		encoded = binary.BigEndian.AppendUint64(encoded, fingerprint)
 	}
 	return Record(encoded)
+}
+
+// WithNames returns r, which has the phase Listed, with further former names.
+func (r Record) WithNames(names []string) Record {
+	var fingerprints []uint64
+	for encoded := range slices.Chunk([]byte(r[headerBytes:]), fingerprintBytes) {
+		fingerprints = append(fingerprints, binary.BigEndian.Uint64(encoded))
+	}
+	for _, name := range names {
+		fingerprints = append(fingerprints, ComputeFingerprint(DeriveRecordedID(name)))
+	}
+	return NewRecord(fingerprints, nil, r.GetFeatures())
 }
 
 // GetPhase returns the phase of the cluster.

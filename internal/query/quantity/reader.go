@@ -31,6 +31,8 @@ type Reader struct {
 	Resampling *Resampling
 	// excludesAsNaN turns an excluded sample into NaN instead of removing it.
 	excludesAsNaN bool
+	// ObserveUncertainFlags, if not nil, receives the name of a status stream that may flag samples which kept statistics include. Calls can be concurrent.
+	ObserveUncertainFlags func(statusName string)
 }
 
 // ScanRows yields a table with one column for each of quantities, in bounded memory. The rows are valid

@@ -81,7 +81,7 @@ func (r Reader) addCheckedRollups(ctx context.Context, stored *Quantity, rollups
 	return err
 }
 
-// checkWords fails if the present status words exclude other numbers of samples than rollups do. It reads words only where some are flagged and others are not.
+// checkWords fails if the present status words exclude other samples than rollups do. It reads words only where some are flagged and others are not.
 func (r Reader) checkWords(ctx context.Context, stored *Quantity, rollups []rollup.Rollup) error {
 	statusID, grid := stored.inputs[0].status.ID, CoverInterval(series.Interval{Start: rollups[0].First, End: rollups[len(rollups)-1].Last + 1})
 	words, err := r.Source.Windows(ctx, statusID, grid.Interval, grid.Width)
@@ -100,18 +100,23 @@ func (r Reader) checkWords(ctx context.Context, stored *Quantity, rollups []roll
 		return r.checkWords(ctx, stored, rollups[half:])
 	}
 	spans, counts := make([]series.Interval, len(rollups)), make([]struct{ all, flagged uint64 }, len(rollups))
+	digests := slices.Repeat([]rollup.FlagDigest{rollup.EmptyFlagDigest}, len(rollups))
 	for index := range rollups {
 		spans[index] = rollups[index].GetSpan()
 	}
 	err = Reader{Source: r.Source}.visitIntervals(ctx, FromStream(series.Stream{ID: statusID}), spans, func(index int, points series.Points) {
-		for _, word := range points.Values {
+		for row, word := range points.Values {
 			if counts[index].all++; series.IsFlagged(word, r.StatusMask) {
 				counts[index].flagged++
+				digests[index] = digests[index].WithTime(points.Times[row])
 			}
 		}
 	})
 	for index := 0; index < len(rollups) && err == nil; index++ {
-		if !rollups[index].AgreesWithWords(counts[index].all, counts[index].flagged) {
+		agreement := rollups[index].CompareWords(counts[index].all, counts[index].flagged, digests[index])
+		if agreement == rollup.WordsMayDiffer && r.ObserveUncertainFlags != nil {
+			r.ObserveUncertainFlags(stored.inputs[0].status.Name)
+		} else if agreement == rollup.WordsDiffer {
 			err = invalidf("the status words have changed since the points of stream %q expired, so their statistics need exclude_status=none", stored.Stream.Name)
 		}
 	}

@@ -18,21 +18,29 @@ const (
 
 // WaitForStatusWords precedes CountExcluded and a scan of interval. A frame reaches the owners of its streams at different times,
 // so filler could be read before its status word. The scan therefore omits the samples that arrive ahead of their words after
-// this call, and the call waits briefly for the words of the others. It returns a warning for each status stream that still lacks some.
+// this call, and the call waits briefly for the words of the others. It returns a warning for each status stream that still lacks some, or lacks older ones.
 func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, interval series.Interval) (warnings []series.Warning, _ error) {
 	scheduler := r.Source.GetScheduler()
 	liveStart := scheduler.Now().Add(-maxLiveAge).UnixNano()
+	earlier := series.Interval{Start: interval.Start, End: min(interval.End, liveStart)}
 	if r.Resampling != nil {
 		interval = r.Resampling.addMargins(interval)
 	}
-	var inputs []*input
+	var filtered, inputs []*input
 	var ids []series.StreamID
 	for _, q := range quantities {
 		for _, input := range q.inputs {
-			if interval.End > liveStart && input.getColumnKey().isFiltered {
+			if !input.getColumnKey().isFiltered {
+				continue
+			}
+			if filtered = append(filtered, input); interval.End > liveStart {
 				inputs, ids = append(inputs, input), append(ids, input.stream.ID, input.status.ID)
 			}
 		}
+	}
+	warnings, err := r.findMissingWords(ctx, filtered, earlier)
+	if err != nil {
+		return nil, err
 	}
 	ends := map[series.StreamID]int64{}
 	if err := r.fetchEnds(ctx, ids, ends); err != nil {

@@ -28,6 +28,11 @@ func (s laggingSource) Ends(_ context.Context, ids []series.StreamID) (ends []in
 	return ends, nil
 }
 
+// WindowsMany is called only for the times before the last minute, which have no points.
+func (laggingSource) WindowsMany(_ context.Context, ids []series.StreamID, _ series.Interval, _ time.Duration) ([][]series.Window, error) {
+	return make([][]series.Window, len(ids)), nil
+}
+
 func TestLiveScanWaitsForStatusWords(t *testing.T) {
 	for lag, expectedWait := range map[time.Duration]time.Duration{3 * time.Millisecond: 2 * statusPollInterval, time.Second: statusTimeout, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {

@@ -8,6 +8,14 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// getNameRecord returns the record by which names resolve in the data that r reads.
+func (r Reader) getNameRecord() formernames.Record {
+	if r.Snapshot.HasUnlistedNames {
+		return formernames.Unlisted
+	}
+	return r.GetFormerNames()
+}
+
 // ResolveName returns the stream that name identifies, without any I/O. That is series.Named(name), unless
 // a release up to 0.4.0 has stored a stream called name, which then keeps its ID. Unless SupportsPlacementKeys is true,
 // every name with a placement key is taken for one of those, and none with the suffix @UUID; ResolveNames is always exact.
@@ -16,7 +24,7 @@ func (r Reader) ResolveName(name string) series.Stream {
 	if series.IsPlainName(name) {
 		return stream
 	}
-	record := r.GetFormerNames()
+	record := r.getNameRecord()
 	if _, _, hasID := series.CutIDSuffix(name); record.ContainsName(name) || !hasID && record.GetPhase() != formernames.Listed {
 		stream.ID = series.LiteralID(name)
 	}
@@ -26,7 +34,7 @@ func (r Reader) ResolveName(name string) series.Stream {
 // ResolveNames is ResolveName for each of names. But until the cluster has listed the names that a release
 // up to 0.4.0 has stored, it asks whether each one with a placement key or the suffix @UUID is among them.
 func (r Reader) ResolveNames(ctx context.Context, names []string) ([]series.Stream, error) {
-	phase := r.GetFormerNames().GetPhase()
+	phase := r.getNameRecord().GetPhase()
 	streams := make([]series.Stream, len(names))
 	var indexes []int
 	var literalIDs []series.StreamID
@@ -58,18 +66,18 @@ func (r Reader) NameListedStream(stream series.Stream) series.Stream {
 
 // MayHaveFormerOwnIDs reports whether a release up to 0.4.0 may have stored a stream with an ID of its own, which it found by NAME alone.
 func (r Reader) MayHaveFormerOwnIDs() bool {
-	return r.GetFormerNames().MayHave(formernames.OwnIDs)
+	return r.getNameRecord().MayHave(formernames.OwnIDs)
 }
 
 // MayHaveOwnStatusStreams reports whether the cluster may have a status stream with an ID of its own.
 // The result covers every write that was acknowledged before the start of a completed query of c.
 func (r Reader) MayHaveOwnStatusStreams() bool {
-	return r.hasOwnStatusReply.Load() || r.GetFormerNames().MayHave(formernames.OwnStatusStreams)
+	return r.hasOwnStatusReply.Load() || r.getNameRecord().MayHave(formernames.OwnStatusStreams)
 }
 
 // CheckReadIDs fails for an unknown ID whose name may be that of a stream of release 0.4.0, which would otherwise seem empty.
 func (r Reader) CheckReadIDs(ctx context.Context, ids []series.StreamID) error {
-	record := r.GetFormerNames()
+	record := r.getNameRecord()
 	isListed := record.GetPhase() == formernames.Listed
 	if isListed && record.CountNames() == 0 {
 		return nil
@@ -92,7 +100,7 @@ func (r Reader) CheckReadIDs(ctx context.Context, ids []series.StreamID) error {
 
 // SupportsPlacementKeys reports whether new streams can have names of the forms KEY::REST and NAME@UUID.
 func (r Reader) SupportsPlacementKeys() bool {
-	return r.GetFormerNames().GetPhase() == formernames.Listed
+	return r.getNameRecord().GetPhase() == formernames.Listed
 }
 
 // HavePlacementKeys reports whether all of ids look keyed, in a cluster whose nodes all evaluate status words.

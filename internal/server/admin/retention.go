@@ -87,6 +87,10 @@ func (s *Service) previewRanges(ctx context.Context, indexes []uint32, previous,
 	if err != nil {
 		return err
 	}
+	tagged, err := s.maintenance.ListTaggedStatusNames(ctx, rules)
+	if err != nil {
+		return err
+	}
 	now := s.scheduler.Now().UnixNano()
 	return s.scheduler.ForEach(ctx, len(records), maxPreviewedRanges, func(ctx context.Context, index int) (err error) {
 		var preview series.RetentionPreview
@@ -95,7 +99,7 @@ func (s *Service) previewRanges(ctx context.Context, indexes []uint32, previous,
 				return tree.NewCutoffs(series.MinTime)
 			}
 			preview.StreamCount++
-			return rules.ComputeCutoffs(stream, now)
+			return rules.ComputeCutoffs(stream, tagged, now)
 		})
 		for _, stream := range preview.Largest {
 			preview.ExpiringStreamCount++

@@ -38,6 +38,8 @@ type Owner interface {
 // TreeStore is the part of *tree.Store that a Service uses.
 type TreeStore interface {
 	databackup.TreeStore
+	ListStreams(ctx context.Context, state tree.RangeState, isMatch func(series.Stream) bool) ([]series.Stream, error)
+	ListDeletions(ctx context.Context, state tree.RangeState) ([]series.Deletion, error)
 	VisitObjectIndexes(ctx context.Context, names []string, visit func([]*tree.ObjectIndex) error) error
 	RepairIndex(ctx context.Context, name string) (isRepaired bool, _ error)
 	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
@@ -105,7 +107,7 @@ func NewService(dependencies Dependencies, newMaintenance func(*snapshot.Service
 		Scheduler: s.scheduler, Objects: s.objects, VisitObjectIndexes: s.trees.VisitObjectIndexes, EncodeParquet: dependencies.EncodeParquet,
 	}
 	s.snapshots = snapshot.NewService(snapshot.Dependencies{
-		Scheduler: s.scheduler, Network: s.network, ConfigStore: s.configStore, Objects: s.objects,
+		Scheduler: s.scheduler, Network: s.network, ConfigStore: s.configStore, Objects: s.objects, ListStreams: s.trees.ListStreams,
 		WaitUntilWritable: s.waitUntilWritable, ResolveTicket: s.resolveTicket, SaveCheckpoint: s.saveCheckpoint,
 	})
 	s.backups = &databackup.Service{Service: s.snapshots, OpenStore: dependencies.OpenBackupStore, NewTreeStore: dependencies.NewTreeStore}

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -73,6 +74,9 @@ func (s *Service) UndoOwnDeletions(ctx context.Context, request *pb.UndoDeletion
 	if err != nil {
 		return nil, err
 	}
+	if err := checkRestoredNames(s.configStore.Snapshot(), restored); err != nil {
+		return nil, err
+	}
 	releaseNames, err := owner.HoldRestoredNames(ctx, restored)
 	defer releaseNames()
 	if err != nil {
@@ -88,6 +92,17 @@ func (s *Service) commitAllSteps(ctx context.Context, owner Owner, undos []flush
 		}
 	}
 	return err
+}
+
+// checkRestoredNames refuses a stream of release 0.4.0 that its name would not find, until the finalization that adds that name to the record.
+func checkRestoredNames(state *cluster.State, restored []series.Stream) error {
+	record := state.GetFormerNames()
+	for _, stream := range restored {
+		if record.GetPhase() == formernames.Listed && !state.Permits(cluster.FormatVersion6) && formernames.IsFormer(stream) && !record.ContainsName(stream.Name) {
+			return series.Errorf(series.CodeInvalid, "stream %q of release 0.4.0 can get its name back only at format version 6; repeat the undo after phasordb finalize", stream.Name)
+		}
+	}
+	return nil
 }
 
 // planUndos first flushes the deletions, which gives each of them a record in the undo log of its range.

@@ -57,14 +57,18 @@ func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, s
 	now, err := s.readSafeTime(ctx, owner.GetJournal(), startTime, true)
 	if err == nil {
 		indexes, flushError := s.flushBeforeExpiry(ctx, owner, settings, now)
+		tagged, listError := s.ListTaggedStatusNames(ctx, rules)
+		flushError = cmp.Or(flushError, listError)
 		pass := &expiryPass{Service: s, owner: owner, settings: settings, planned: new(tree.Expiry), rangeError: flushError}
-		hasMore, err = pass.run(ctx, indexes, tree.ExpiryPolicy{ReadFlags: s.ReadFlags, GetCutoffs: func(stream series.Stream) tree.Cutoffs {
-			cutoffs := rules.ComputeCutoffs(stream, now)
+		policy := tree.ExpiryPolicy{ReadFlags: s.ReadFlags, AddsFlagDigests: s.ConfigStore.Snapshot().Permits(cluster.FormatVersion6)}
+		policy.GetCutoffs = func(stream series.Stream) tree.Cutoffs {
+			cutoffs := rules.ComputeCutoffs(stream, tagged, now)
 			if flushError != nil {
 				return tree.NewCutoffs(cutoffs.StatisticsBefore)
 			}
 			return cutoffs
-		}})
+		}
+		hasMore, err = pass.run(ctx, indexes, policy)
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrSettingsChanged) {
 		slog.Warn("some points could not expire; retrying", "error", err)

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -34,6 +35,10 @@ func (r Rules) FindRule(stream series.Stream) (found series.RetentionRule) {
 		}
 	}
 	return combineRules(found, longest)
+}
+
+func (r Rules) keepsStatistics() bool {
+	return slices.ContainsFunc(r, func(rule series.RetentionRule) bool { return rule.StatisticsWidth > 0 })
 }
 
 // endsAtSeparator takes a prefix of name. It also accepts the empty prefix, and the whole name.
@@ -74,16 +79,27 @@ func (r Rules) listSummarizedCutoffs(now int64) (cutoffs []int64) {
 	return cutoffs
 }
 
+// TaggedStatusNames has the names, without a suffix @UUID, that the tags of any stream select as its status stream. Nothing else shows that such a stream has status words.
+type TaggedStatusNames map[string]bool
+
+// ListTaggedStatusNames needs no request unless one of rules keeps statistics.
+func (s *Service) ListTaggedStatusNames(ctx context.Context, rules Rules) (names TaggedStatusNames, err error) {
+	if rules.keepsStatistics() {
+		names, err = s.CollectTaggedStatusNames(ctx)
+	}
+	return names, err
+}
+
 // ComputeCutoffs applies the rule of stream at now, a Unix time in nanoseconds.
 // A status stream keeps its words as long as statistics: queries need them, and they are smaller.
-func (r Rules) ComputeCutoffs(stream series.Stream, now int64) tree.Cutoffs {
+func (r Rules) ComputeCutoffs(stream series.Stream, tagged TaggedStatusNames, now int64) tree.Cutoffs {
 	rule := r.FindRule(stream)
 	if rule.StatisticsWidth == 0 {
 		return tree.NewCutoffs(cluster.ComputeExpiryCutoff(rule.RawAge, cluster.MaxExpiryStep, now))
 	}
 	width := int64(rule.StatisticsWidth)
 	statisticsBefore := rollup.AlignDown(cluster.ComputeExpiryCutoff(rule.StatisticsAge, cluster.MaxExpiryStep, now), width)
-	if stream.Tags["kind"] == "status" || statusname.IsCandidate(stream.BaseName()) {
+	if stream.Tags["kind"] == "status" || statusname.IsCandidate(stream.BaseName()) || tagged[stream.BaseName()] {
 		return tree.NewCutoffs(statisticsBefore)
 	}
 	pointsBefore := computeSummarizedCutoff(rule, now)

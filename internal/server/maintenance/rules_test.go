@@ -21,12 +21,12 @@ func TestCutoffs(t *testing.T) {
 		"a/kept/V": tree.NewCutoffs(series.MinTime),
 		"":         tree.NewCutoffs(series.MinTime),
 	} {
-		require.Equal(t, expected, rules.ComputeCutoffs(series.Named(name), now), name)
+		require.Equal(t, expected, rules.ComputeCutoffs(series.Named(name), nil, now), name)
 	}
-	require.Equal(t, tree.NewCutoffs(int64(900*day)), rules[:1].ComputeCutoffs(series.Stream{}, now), "no name could have another rule")
+	require.Equal(t, tree.NewCutoffs(int64(900*day)), rules[:1].ComputeCutoffs(series.Stream{}, nil, now), "no name could have another rule")
 	id := series.IDFromName("a/kept/V")
-	require.Equal(t, tree.NewCutoffs(series.MinTime), rules.ComputeCutoffs(series.Stream{ID: id, Name: id.String()}, now), "the ID substitutes for an unknown name")
-	require.Equal(t, tree.NewCutoffs(series.MinTime), rules[1:2].ComputeCutoffs(series.Named("b"), now))
+	require.Equal(t, tree.NewCutoffs(series.MinTime), rules.ComputeCutoffs(series.Stream{ID: id, Name: id.String()}, nil, now), "the ID substitutes for an unknown name")
+	require.Equal(t, tree.NewCutoffs(series.MinTime), rules[1:2].ComputeCutoffs(series.Named("b"), nil, now))
 }
 
 func TestPrefixDeletesOnlyUpToASeparator(t *testing.T) {
@@ -53,5 +53,5 @@ func TestPrefixDeletesOnlyUpToASeparator(t *testing.T) {
 	id := series.StreamID{0xaa}
 	require.Zero(t, rules[:1].FindRule(series.Stream{ID: id, Name: id.String()}), "the ID of a stream without a name starts with the prefix")
 	now := int64(1000*day + time.Hour)
-	require.Contains(t, rules.listSummarizedCutoffs(now), rules.ComputeCutoffs(series.Named("b/summarized0/V"), now).PointsBefore)
+	require.Contains(t, rules.listSummarizedCutoffs(now), rules.ComputeCutoffs(series.Named("b/summarized0/V"), nil, now).PointsBefore)
 }

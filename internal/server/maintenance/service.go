@@ -49,6 +49,7 @@ type TreeStore interface {
 	gc.TreeStore
 	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
 	PlanExpiry(ctx context.Context, root []byte, policy tree.ExpiryPolicy, emit func(tree.ExpiryChanges) error) (hasMore bool, _ error)
+	HasRollups(ctx context.Context, root []byte, id series.StreamID) (bool, error)
 	PlanUndoExpiry(ctx context.Context, expiry *tree.UndoExpiry, root []byte, cutoff int64) error
 	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
 }
@@ -69,6 +70,8 @@ type Dependencies struct {
 	GetOwner func() (Owner, error)
 	// ReadFlags is that of tree.ExpiryPolicy.
 	ReadFlags func(context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
+	// CollectTaggedStatusNames asks the owners of all ranges.
+	CollectTaggedStatusNames func(context.Context) (TaggedStatusNames, error)
 	// SaveRevision returns once a checkpoint has at least revision.
 	SaveRevision  func(ctx context.Context, revision int64) error
 	FlushInterval time.Duration

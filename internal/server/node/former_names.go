@@ -114,7 +114,9 @@ func (n *Node) listOwnerNames(ctx context.Context, state *cluster.State, templat
 	return n.scheduler.ForEach(ctx, len(owners), maxConcurrentFormerListing, func(ctx context.Context, index int) error {
 		for ranges := range slices.Chunk(rangesByOwner[owners[index]], pb.MaxQueryTargets) {
 			callContext, cancel := n.scheduler.WithTimeout(ctx, timeout)
-			request := &pb.ListFormerNamesRequest{Ranges: ranges, AwaitedFeatures: template.AwaitedFeatures, ListsOwnIds: template.ListsOwnIds}
+			request := &pb.ListFormerNamesRequest{Ranges: ranges, AwaitedFeatures: template.AwaitedFeatures, ListsOwnIds: template.ListsOwnIds,
+				ListsUnlistedNames: template.ListsUnlistedNames, ProbedNames: template.ProbedNames, SettingsRevision: template.SettingsRevision,
+				ListsTaggedStatusNames: template.ListsTaggedStatusNames}
 			response, err := n.network.Node(state.Journals[owners[index]].Address).ListFormerNames(callContext, request)
 			if cancel(); err != nil {
 				return err
@@ -141,7 +143,10 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 		version = cluster.FormatVersion6
 	}
 	// From this version on, the sequencer creates no stream that the listing must find. Those that it has accepted may not be committed yet.
-	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(version) }); err != nil {
+	isCurrent := func(state *cluster.State) bool {
+		return state.Permits(version) && state.Settings.Revision >= request.SettingsRevision
+	}
+	if _, err := n.configStore.WaitUntil(ctx, isCurrent); err != nil {
 		return nil, err
 	}
 	inc, err := n.getIncarnation()
@@ -156,12 +161,19 @@ func (n *Node) ListFormerNames(ctx context.Context, request *pb.ListFormerNamesR
 		return nil, err
 	}
 	defer release()
-	if request.ListsOwnIds {
+	switch {
+	case request.ListsOwnIds:
 		return n.listOwnIDs(ctx, states)
+	case request.ListsTaggedStatusNames:
+		return n.listTaggedStatusNames(ctx, states)
+	case request.ListsUnlistedNames:
+		return n.listUnlistedNames(ctx, states)
+	case len(request.ProbedNames) > 0:
+		return n.listUsedNames(ctx, request, states)
 	}
 	response := new(pb.ListFormerNamesResponse)
 	for _, state := range states {
-		streams, err := n.trees.ListStreams(ctx, state, func(stream series.Stream) bool {
+		streams, err := n.listRestorableStreams(ctx, state, func(stream series.Stream) bool {
 			return stream.HasOwnID() || formernames.FindFeatures(stream) != 0
 		})
 		if err != nil {

@@ -22,6 +22,7 @@ func (n *Node) recordOwnIDs(ctx context.Context, ids []series.StreamID) (ownids.
 }
 
 // completeOwnIDs adds the stored streams to the cluster's ownids.Set after the finalization of format version 6, if inc has the oldest open journal.
+// A complete set also records that addUnlistedNames has run.
 func (n *Node) completeOwnIDs(inc *incarnation) {
 	for failureCount := 1; ; failureCount++ {
 		state, err := n.configStore.WaitUntil(inc.ctx, func(state *cluster.State) bool {
@@ -34,6 +35,9 @@ func (n *Node) completeOwnIDs(inc *incarnation) {
 		err = n.listOwnerNames(inc.ctx, state, &pb.ListFormerNamesRequest{ListsOwnIds: true}, func(response *pb.ListFormerNamesResponse) {
 			listed = listed.Unite(ownids.Set(response.OwnIds))
 		})
+		if err == nil {
+			err = n.addUnlistedNames(inc.ctx)
+		}
 		if err == nil {
 			_, err = n.configStore.Update(inc.ctx, cluster.AddOwnIDs(listed))
 		}

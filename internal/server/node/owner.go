@@ -25,7 +25,8 @@ func (n *Node) connectAdministration(dependencies Dependencies) {
 				return dependencies.NewTreeStore(objects, cacheBytes)
 			},
 			Snapshots: snapshots, Diagnostics: n.diagnostics, GetOwner: func() (maintenance.Owner, error) { return n.getOwner() },
-			ReadFlags: dependencies.ReadFlags, SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
+			ReadFlags: dependencies.ReadFlags, CollectTaggedStatusNames: n.collectTaggedStatusNames,
+			SaveRevision: n.rootSaver.saveRevision, FlushInterval: n.config.FlushInterval,
 		})
 		return n.maintenance
 	}

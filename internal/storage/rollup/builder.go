@@ -55,6 +55,8 @@ type Builder struct {
 	FullTurn float64
 	// Flags is nil if the status words are unknown.
 	Flags *Flags
+	// AddsFlagDigests needs format version 6.
+	AddsFlagDigests bool
 	// FindStored returns the first stored rollup that overlaps an interval, or nil.
 	FindStored func(series.Interval) (*Rollup, error)
 	Emit       func(*Rollup)
@@ -62,8 +64,8 @@ type Builder struct {
 	// unless they repeat all of its points: the rollup cannot tell whether they are new or replace some, so they must stay.
 	Expired []series.Interval
 
-	flags   *flagCursor
-	current Rollup
+	flags, digested *flagCursor
+	current         Rollup
 	// The points before end belong to current. stored is nil unless they are in its span.
 	end                       int64
 	stored                    *Rollup
@@ -116,6 +118,18 @@ func (b *Builder) extendRollup(points series.Points) {
 	b.current.Unflagged.addPoints(b.unflagged, b.FullTurn)
 }
 
+// digestFlags takes a span that follows all earlier ones.
+func (b *Builder) digestFlags(span series.Interval) FlagDigest {
+	if b.digested == nil {
+		b.digested = &flagCursor{Flags: *b.Flags}
+	}
+	digest := EmptyFlagDigest
+	for time := b.digested.findNext(span.Start); time < span.End; time = b.digested.findNext(time + 1) {
+		digest = digest.WithTime(time)
+	}
+	return digest
+}
+
 // Finish emits the last rollup.
 func (b *Builder) Finish() {
 	if b.current.Count == 0 {
@@ -130,6 +144,9 @@ func (b *Builder) Finish() {
 	if b.followsExpired = isExpired; b.stored == nil {
 		b.current.FullTurn = b.FullTurn
 		b.current.HasStatus = b.Flags != nil && b.current.First < b.Flags.Span.End && b.current.Last >= b.Flags.Span.Start
+		if b.current.HasStatus && b.AddsFlagDigests {
+			b.current.FlagDigest = b.digestFlags(b.current.GetSpan())
+		}
 		b.current.finish()
 		b.Emit(&b.current)
 	}

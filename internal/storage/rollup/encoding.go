@@ -42,7 +42,11 @@ var (
 	rollupColumns = []column[Rollup]{
 		newColumn(func(r *Rollup) *uint64 { return &r.MaxGap }),
 		newColumn(func(r *Rollup) *float64 { return &r.FullTurn }),
-		{func(r *Rollup) float64 { return convertFlag(r.HasStatus) }, func(r *Rollup, value float64) { r.HasStatus = value != 0 }},
+		{func(r *Rollup) float64 { return max(convertFlag(r.HasStatus), float64(r.FlagDigest)) }, func(r *Rollup, value float64) {
+			if r.HasStatus = value != 0; value >= float64(EmptyFlagDigest) {
+				r.FlagDigest = FlagDigest(value)
+			}
+		}},
 		{func(r *Rollup) float64 { return convertFlag(r.hasFlaggedSamples()) }, func(r *Rollup, value float64) {
 			if r.Unflagged = (Totals{}); value == 0 {
 				r.Unflagged = r.Totals

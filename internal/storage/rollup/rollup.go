@@ -5,8 +5,11 @@
 package rollup
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/internal/storage/summary"
@@ -42,6 +45,21 @@ type Rollup struct {
 	FullTurn float64
 	// HasStatus reports that the status words of the points were known then.
 	HasStatus bool
+	// With HasStatus, FlagDigest covers the times of the flagged words in the span. It is 0 before format version 6.
+	FlagDigest FlagDigest
+}
+
+// FlagDigest is a hash of a set of times. It is exact as a float64.
+type FlagDigest uint64
+
+// EmptyFlagDigest is the digest of no time, and the lowest of all.
+const EmptyFlagDigest FlagDigest = 2
+
+// WithTime returns the digest of a set that also has time. docs/internals/formats/tree.md specifies it.
+func (d FlagDigest) WithTime(time int64) FlagDigest {
+	var encoded [8]byte
+	binary.LittleEndian.PutUint64(encoded[:], uint64(time))
+	return EmptyFlagDigest + (d-EmptyFlagDigest+FlagDigest(xxhash.Sum64(encoded[:])))%(1<<48)
 }
 
 // GetSpan returns the smallest interval that has the points of r.
@@ -57,17 +75,32 @@ func (r *Rollup) isRepeatedBy(other *summary.Summary) bool {
 		math.Abs(r.Mean()-other.Mean()) <= tolerance && math.Abs(r.StandardDeviation()-other.StandardDeviation()) <= tolerance
 }
 
-// AgreesWithWords reports whether wordCount status words in the span of r, of which flaggedCount are flagged, can have given Unflagged.
-// It assumes that the words have all times of the samples, or the samples all times of the words.
-func (r *Rollup) AgreesWithWords(wordCount, flaggedCount uint64) bool {
-	if !r.HasStatus {
-		return flaggedCount == 0
-	}
+// WordAgreement says whether the present status words can have given the field Unflagged of a rollup.
+type WordAgreement int
+
+// The results of CompareWords.
+const (
+	WordsAgree WordAgreement = iota
+	// WordsMayDiffer means that some flags are either newer than a rollup without FlagDigest, or at times without a sample.
+	WordsMayDiffer
+	WordsDiffer
+)
+
+// CompareWords takes the wordCount status words in the span of r, of which flaggedCount with digest are flagged.
+func (r *Rollup) CompareWords(wordCount, flaggedCount uint64, digest FlagDigest) WordAgreement {
 	excludedCount := r.Count - r.Unflagged.Count
-	if wordCount < r.Count { // The flagged words can have expired under another rule.
-		return flaggedCount <= excludedCount
+	switch {
+	case digest == r.FlagDigest, !r.HasStatus && flaggedCount == 0:
+		return WordsAgree
+	case flaggedCount < excludedCount && wordCount < r.Count: // The flagged words can have expired under another rule.
+		return WordsAgree
+	case r.FlagDigest != 0, !r.HasStatus, flaggedCount < excludedCount:
+		return WordsDiffer
+	case flaggedCount > excludedCount+wordCount-min(r.Count, wordCount):
+		return WordsMayDiffer
+	default:
+		return WordsAgree
 	}
-	return excludedCount <= flaggedCount && flaggedCount <= excludedCount+wordCount-r.Count
 }
 
 // AddVectors adds the angles of totals, a field of r, to sum. That becomes NaN if r was computed for another fullTurn.

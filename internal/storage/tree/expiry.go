@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -152,6 +153,12 @@ func (f *flush) updateExpiry(update *RangeUpdate, stream *treeformat.CatalogStre
 	}
 	stream.Expiry = next
 	return err
+}
+
+// HasRollups reports whether a stream has any in a root.
+func (s *Store) HasRollups(ctx context.Context, encodedRoot []byte, id series.StreamID) (bool, error) {
+	_, stored, err := s.LoadRoot(ctx, encodedRoot)
+	return len(stored.Streams.GetTrees(id)[treeformat.RollupTree]) > 0, err
 }
 
 func isSameExpiry(a, b *treeformat.Expiry) bool {

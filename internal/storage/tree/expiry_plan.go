@@ -40,6 +40,8 @@ type ExpiryPolicy struct {
 	GetCutoffs func(series.Stream) Cutoffs
 	// ReadFlags returns the flagged times of each stream in an interval, or nil for one without status words.
 	ReadFlags func(context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
+	// AddsFlagDigests is that of rollup.Builder.
+	AddsFlagDigests bool
 }
 
 // expiringStream is a stream that has data before its cutoffs.
@@ -238,7 +240,8 @@ func (p *expiryPlanner) summarizeStreams(ctx context.Context, batch []*expiringS
 func (p *expiryPlanner) summarizeStream(ctx context.Context, stream *expiringStream, reader *Reader, flags *rollup.Flags) (*ExpiryChange, error) {
 	output := &rollupWriter{shape: &p.store.Shape}
 	builder := &rollup.Builder{Width: stream.Width, FullTurn: angle.InferFullTurn(stream.Stream), Flags: flags, Emit: output.addRollup,
-		FindStored: func(interval series.Interval) (*rollup.Rollup, error) { return reader.FindRollup(ctx, interval) }}
+		AddsFlagDigests: p.policy.AddsFlagDigests,
+		FindStored:      func(interval series.Interval) (*rollup.Rollup, error) { return reader.FindRollup(ctx, interval) }}
 	err := reader.Raw(ctx, stream.interval, builder.AddPoints)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,12 @@ func PrecedesEpoch(encodedRoot []byte, epoch uint64) bool {
 	return err == nil && root.Epoch < epoch
 }
 
+// NeedsFormatVersion5 reports whether a root has a part that no earlier version stores.
+func NeedsFormatVersion5(encodedRoot []byte) bool {
+	root, _ := treeformat.ParseRoot(encodedRoot) // Each reader of a damaged root reports that.
+	return root.IsIndexed || root.Marks.IsStored()
+}
+
 // LacksSecondCopies reports whether Maintenance.AddsSecondCopies would change the root.
 func LacksSecondCopies(encodedRoot []byte) bool {
 	root, _ := treeformat.ParseRoot(encodedRoot) // A flush reports a damaged root.

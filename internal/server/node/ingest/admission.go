@@ -66,13 +66,18 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 	if err := s.waitForAudit(ctx, mayBlock); err != nil {
 		return err
 	}
+	if err := s.checkDeletions(ctx, mayBlock); err != nil {
+		return err
+	}
 	for len(s.pending) > 0 {
 		err := s.admitPortion(ctx, mayBlock)
 		if errors.Is(err, errOutcomeOutdated) {
 			for index := range s.pending {
 				s.pending[index].isResolved = false
 			}
-			err = s.resolveOutcomes(ctx, mayBlock)
+			if err = s.resolveOutcomes(ctx, mayBlock); err == nil { // That has cleared the refusals.
+				err = s.checkDeletions(ctx, mayBlock)
+			}
 		}
 		if err != nil {
 			return err

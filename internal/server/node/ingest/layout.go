@@ -41,12 +41,13 @@ type boundLayout struct {
 	permittedKinds uint32
 
 	// The Sequencer's mutex guards these fields.
-	servedVersion      uint64
-	describedVersion   uint64
-	namedVersion       uint64 // That of the nameTable when the layout last wrote to its streams.
-	frameCount         int    // Not yet added to the load of the ranges.
-	loadTick           int
-	checkedFormerNames formernames.Record
+	servedVersion        uint64
+	describedVersion     uint64
+	namedVersion         uint64 // That of the nameTable when the layout last wrote to its streams.
+	frameCount           int    // Not yet added to the load of the ranges.
+	loadTick             int
+	checkedFormerNames   formernames.Record
+	checkedReservedNames formernames.Record
 }
 
 // notOwnerError refuses a write, and names the ranges that the client must hold back.

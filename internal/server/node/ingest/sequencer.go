@@ -46,6 +46,8 @@ type SequencerConfig struct {
 	GetMedianTime func() int64
 	// ClockReady, unless nil, is closed when both times are valid. Deletions and HTTP requests wait for it.
 	ClockReady <-chan struct{}
+	// CheckDeletions can be nil.
+	CheckDeletions CheckDeletionsFunc
 	// OwnStatusRefused is notified when a write needs the feature formernames.OwnStatusStreams.
 	OwnStatusRefused task.Signal
 	DescribeStreams  DescribeFunc

@@ -56,6 +56,9 @@ func (s *service) analyze(ctx context.Context, request *pb.QueryRequest) (*pb.Qu
 			return nil, err
 		}
 		executor.Reader.Snapshot = s.cluster.FindSnapshot(id)
+		if executor.Reader.Snapshot.HasUnlistedNames, err = s.snapshots.HasUnlistedNames(ctx, id); err != nil {
+			return nil, err
+		}
 	} else {
 		release, err := local.shareSnapshot(ctx, ids, executor.Reader.RangeCount())
 		if err != nil {

@@ -16,6 +16,7 @@ const maxConcurrentMeasurements = 4
 // NamedSnapshots is the part of *snapshot.Service that queries use.
 type NamedSnapshots interface {
 	LoadRoots(context.Context, series.SnapshotID) ([][]byte, error)
+	HasUnlistedNames(context.Context, series.SnapshotID) (bool, error)
 	ExplainFailure(context.Context, series.SnapshotID, error) error
 }
 
