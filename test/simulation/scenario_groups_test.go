@@ -138,3 +138,32 @@ func TestNodePartitionedFromItsGroupDoesNotRejoinInAnother(t *testing.T) {
 	getScenario := func(uint64) Scenario { return Scenario{settings, script} }
 	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
 }
+
+func TestSealedNodeDoesNotRejoinInAGroupWhoseReplicasAreDown(t *testing.T) {
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.GroupCount, settings.NodeCount = 2, 4
+	script := func(c *Cluster) {
+		c.stopNodesAndWaitForGroups()
+		failedGroup := c.Replicas[0].ID.Group
+		for _, replica := range c.Replicas {
+			if replica.ID.Group == failedGroup {
+				replica.Crash(20 * time.Second)
+			}
+		}
+		for _, node := range c.Nodes {
+			node.Enable()
+		}
+		c.Sleep(8 * time.Second)
+		paused := c.FindOwner(0)
+		paused.Pause(3 * time.Second)
+		c.Sleep(9 * time.Second)
+		for _, journal := range c.GetState().ListJournals() {
+			if journal.Group == failedGroup {
+				c.Fail("a sealed node keeps its group", "node %s has a journal in group %s", journal.Node, failedGroup)
+			}
+		}
+	}
+	getScenario := func(uint64) Scenario { return Scenario{settings, script} }
+	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
+}

@@ -19,14 +19,9 @@ const (
 // It returns the empty string if the node has no choice, or if fewer than half of the groups run: during the
 // start of a whole cluster, all nodes would otherwise join the first group that answers.
 func (n *Node) findRunningGroup(ctx context.Context, rank placement.Rank) string {
-	// A group that has sealed this node's journal runs, so the node itself is cut off if it gets no answer.
-	// In another group, it would receive ranges that it cannot replay.
-	if n.current.Load() != nil {
-		return ""
-	}
 	state := n.configStore.Snapshot()
 	groups := state.ListAvailableGroups()
-	if n.config.JournalGroup != "" || n.mayJoinGroup(state, n.next.Group) || len(groups) < 2 {
+	if n.config.JournalGroup != "" || n.mayJoinGroup(state, n.next.Group) || state.IsGroupAvailable(n.getPreviousGroup()) || len(groups) < 2 {
 		return ""
 	}
 	ctx, cancel := n.scheduler.WithTimeout(ctx, groupStartTimeout)
@@ -46,6 +41,16 @@ func (n *Node) findRunningGroup(ctx context.Context, rank placement.Rank) string
 	}
 	slog.Warn("choosing another journal group, because no majority of this one answers", "group", preferred)
 	return placement.ChooseGroup(n.configStore.Snapshot(), running, rank)
+}
+
+// getPreviousGroup returns the group of the node's last journal, or the empty string. The node keeps it after a seal, and only
+// the coordinator, which checks the target, moves it. A group that has sealed the journal runs, so the node itself is cut off
+// if it gets no answer. In another group, it would receive ranges that it cannot replay.
+func (n *Node) getPreviousGroup() string {
+	if previous := n.current.Load(); previous != nil {
+		return previous.journal.Group
+	}
+	return ""
 }
 
 // listRunningGroups probes all groups at once, and keeps their order.

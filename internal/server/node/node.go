@@ -346,6 +346,8 @@ func (n *Node) chooseGroup(state *cluster.State, rank placement.Rank, runningGro
 		return n.config.JournalGroup
 	case n.mayJoinGroup(state, n.next.Group):
 		return n.next.Group
+	case state.IsGroupAvailable(n.getPreviousGroup()):
+		return n.getPreviousGroup()
 	case state.IsGroupAvailable(runningGroup):
 		return runningGroup
 	default:
