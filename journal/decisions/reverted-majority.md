@@ -44,4 +44,10 @@ The review agreed, and the issue L2 became an [assumption](../../docs/guarantees
 - The inode numbers and birth times of the files would reveal a copy that `cp` made, but not a snapshot of the volume or the virtual machine.
 - Refusing both histories cannot save the writes of B, because no copy of them is left. It would only report them, at the price of an outage in A, where one disk failed.
 
-The expected failure is gone, since the test of the two histories requires the same loss.
+The loss in history B is an expected failure of that test, and a [known issue](../../docs/known-issues.md).
+
+## A later attempt
+
+A coordinator now [recognizes a copy of its files](current-history.md) by an inode number and a creation time. For a replica that was considered again, and not built.
+A coordinator that refuses a complete copy only waits for another. A replica that refuses one counts as empty, so moving a stopped group to new disks by copying would lose all of it.
+A stale copy and a complete one have the same evidence, and a snapshot of the volume has none.

@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // revertAndEmptyDisks kills the nodes after writes that only the first two replicas have. The first returns
@@ -110,9 +111,26 @@ func TestLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk(t *testing.T) {
 	expected, violation := runHistory(false)
 	require.NoError(t, violation)
 	actual, violation := runHistory(true)
-	require.ErrorContains(t, violation, checkEnd)
+	expectedfailure.RequireFailure(t, violation, checkEnd)
 	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)))
 	for name := range expected {
 		require.True(t, bytes.Equal(expected[name], actual[name]), "the histories differ in %s", name)
 	}
+}
+
+// The nodes keep running, but have discarded the writes that only the two lost disks had. See journal/decisions/spilled-buffers.md.
+func TestKnownIssueSpilledWritesAreLostWithAMajorityOfTheDisks(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RequireFailure(t, findScriptViolation(makeSpillSettings(), func(c *Cluster) {
+		const outageTime = 15 * time.Second
+		waitForFlushes(c)
+		c.Replicas[2].Crash(outageTime)
+		c.degradeStoreOnAllHosts(storeOutages["requests fail"], outageTime)
+		c.Sleep(outageTime - time.Second)
+		for _, replica := range c.Replicas[:2] {
+			replica.Crash(time.Second)
+			replica.EmptyDisk()
+		}
+		c.Sleep(10 * time.Second)
+	}), checkProgress)
 }

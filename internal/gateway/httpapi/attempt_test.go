@@ -23,6 +23,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fencedRequest is the client's side of the attempts of the request "METHOD PATH".
@@ -179,7 +180,7 @@ func testLateRequestWithoutANumberIsANewWrite(t *testing.T, s *testServer) {
 	for _, body := range []string{formatPointWrite("unnumbered", 1), formatPointWrite("unnumbered", 2), <-held} {
 		s.expectReply(t, "POST /v1/write", body, `{"point_count":1}`)
 	}
-	require.NoError(t, s.checkValue(t, "unnumbered", 1))
+	expectedfailure.RequireFailure(t, s.checkValue(t, "unnumbered", 2), "has the value 1, expected 2")
 }
 
 func testRepeatedRequestTakesEffectOnce(t *testing.T, s *testServer) {
