@@ -91,6 +91,7 @@ type CoordinatorReport struct {
 	// The voters that the member has applied. If it does not run, each later membership in its log follows.
 	Memberships   []*Membership `protobuf:"bytes,11,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	Promotions    []uint64      `protobuf:"fixed64,12,rep,packed,name=promotions,proto3" json:"promotions,omitempty"` // Those of its lineage, oldest first.
+	History       *History      `protobuf:"bytes,13,opt,name=history,proto3" json:"history,omitempty"`                // That of the cluster state which it has applied. Release 0.5.0 sends none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +210,82 @@ func (x *CoordinatorReport) GetPromotions() []uint64 {
 	return nil
 }
 
+func (x *CoordinatorReport) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// The fields of ClusterConfig that order the histories of a cluster.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	GenerationId  uint64                 `protobuf:"fixed64,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	Promotions    []uint64               `protobuf:"fixed64,4,rep,packed,name=promotions,proto3" json:"promotions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_phasordb_v1_promotion_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_promotion_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_promotion_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *History) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *History) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *History) GetGenerationId() uint64 {
+	if x != nil {
+		return x.GenerationId
+	}
+	return 0
+}
+
+func (x *History) GetPromotions() []uint64 {
+	if x != nil {
+		return x.Promotions
+	}
+	return nil
+}
+
 type Membership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voters        []*Voter               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
@@ -218,7 +295,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_phasordb_v1_promotion_proto_msgTypes[2]
+	mi := &file_phasordb_v1_promotion_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +307,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_promotion_proto_msgTypes[2]
+	mi := &file_phasordb_v1_promotion_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +320,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_promotion_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_promotion_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Membership) GetVoters() []*Voter {
@@ -264,7 +341,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_phasordb_v1_promotion_proto_msgTypes[3]
+	mi := &file_phasordb_v1_promotion_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +353,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_promotion_proto_msgTypes[3]
+	mi := &file_phasordb_v1_promotion_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +366,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_promotion_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_promotion_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Voter) GetMember() uint64 {
@@ -321,7 +398,7 @@ const file_phasordb_v1_promotion_proto_rawDesc = "" +
 	"\x10PromotionRequest\x12\x1c\n" +
 	"\tpromotion\x18\x01 \x01(\x06R\tpromotion\x12\x1f\n" +
 	"\vis_minority\x18\x02 \x01(\bR\n" +
-	"isMinority\"\xef\x02\n" +
+	"isMinority\"\x9f\x03\n" +
 	"\x11CoordinatorReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
@@ -338,6 +415,17 @@ const file_phasordb_v1_promotion_proto_rawDesc = "" +
 	"\vmemberships\x18\v \x03(\v2\x17.phasordb.v1.MembershipR\vmemberships\x12\x1e\n" +
 	"\n" +
 	"promotions\x18\f \x03(\x06R\n" +
+	"promotions\x12.\n" +
+	"\ahistory\x18\r \x01(\v2\x14.phasordb.v1.HistoryR\ahistory\"\x8d\x01\n" +
+	"\aHistory\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rgeneration_id\x18\x03 \x01(\x06R\fgenerationId\x12\x1e\n" +
+	"\n" +
+	"promotions\x18\x04 \x03(\x06R\n" +
 	"promotions\"8\n" +
 	"\n" +
 	"Membership\x12*\n" +
@@ -359,21 +447,23 @@ func file_phasordb_v1_promotion_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_promotion_proto_rawDescData
 }
 
-var file_phasordb_v1_promotion_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_phasordb_v1_promotion_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_phasordb_v1_promotion_proto_goTypes = []any{
 	(*PromotionRequest)(nil),  // 0: phasordb.v1.PromotionRequest
 	(*CoordinatorReport)(nil), // 1: phasordb.v1.CoordinatorReport
-	(*Membership)(nil),        // 2: phasordb.v1.Membership
-	(*Voter)(nil),             // 3: phasordb.v1.Voter
+	(*History)(nil),           // 2: phasordb.v1.History
+	(*Membership)(nil),        // 3: phasordb.v1.Membership
+	(*Voter)(nil),             // 4: phasordb.v1.Voter
 }
 var file_phasordb_v1_promotion_proto_depIdxs = []int32{
-	2, // 0: phasordb.v1.CoordinatorReport.memberships:type_name -> phasordb.v1.Membership
-	3, // 1: phasordb.v1.Membership.voters:type_name -> phasordb.v1.Voter
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: phasordb.v1.CoordinatorReport.memberships:type_name -> phasordb.v1.Membership
+	2, // 1: phasordb.v1.CoordinatorReport.history:type_name -> phasordb.v1.History
+	4, // 2: phasordb.v1.Membership.voters:type_name -> phasordb.v1.Voter
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_promotion_proto_init() }
@@ -387,7 +477,7 @@ func file_phasordb_v1_promotion_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_promotion_proto_rawDesc), len(file_phasordb_v1_promotion_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -292,6 +292,9 @@ func checkRepeatedPromotion(t *testing.T, killsPromoted bool) {
 	}
 	_, err = readLastKey(promoted, time.Second)
 	require.Error(t, err, "the only voter has answered a read")
+	watchContext, cancelWatch := context.WithTimeout(t.Context(), time.Second)
+	defer cancelWatch()
+	require.Empty(t, (<-dialMember(promoted).Watch(watchContext, "/test/first", clientv3.WithRev(1))).Events, "the only voter has served a watch")
 	stopPromoted, startPromoted := c.Pause, c.Resume
 	if killsPromoted {
 		stopPromoted, startPromoted = c.Kill, c.Restart

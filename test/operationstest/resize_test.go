@@ -73,17 +73,21 @@ func TestGrowToSixAndShrink(t *testing.T) {
 	c.waitUntilNoProblems()
 	require.Len(t, c.listVoters(), 6)
 
-	// A site is lost. A host then restarts with an empty config store disk, and its node stays down.
+	// A site is lost. A host then restarts, and its node stays down.
 	site, host := []string{coordinators[0], added[0], six[0], six[3]}, []string{coordinators[1], six[1]}
 	c.Apply(c.Kill, site...)
 	writes.waitForFrames(20)
-	c.Apply(c.Kill, nodes[0], six[1])
-	c.Apply(c.Wipe, coordinators[1])
+	c.Apply(c.Kill, nodes[0], six[1], coordinators[1])
 	c.Apply(c.Restart, host...)
 	c.waitUntilHealthy(host...)
 	writes.waitForFrames(20)
+	// An empty disk could have forgotten a promotion, so that coordinator waits for the lost site.
+	c.Apply(c.Wipe, coordinators[1])
+	c.Apply(c.Restart, coordinators[1])
+	c.waitForLogEntry(coordinators[1], "may have been promoted")
+	require.False(t, c.IsHealthy(coordinators[1]))
 	c.Apply(c.Restart, append(site, nodes[0])...)
-	c.waitUntilHealthy(append(site, nodes[0])...)
+	c.waitUntilHealthy(append(site, nodes[0], coordinators[1])...)
 
 	for _, name := range added {
 		c.requireCommand("remove", "--coordinator", name)

@@ -38,6 +38,7 @@ func (o *observation) diagnose(status series.ClusterStatus) []series.Problem {
 		o.diagnoseTokensFile(&problems, journal)
 	}
 	o.diagnoseObjectStores(&problems)
+	o.diagnoseUnlistedStores(&problems)
 	diagnoseQuarantines(&problems, status.Quarantines)
 	diagnoseRanges(&problems, status)
 	o.diagnoseDevices(&problems)
@@ -49,6 +50,9 @@ func diagnoseRanges(problems *problemList, status series.ClusterStatus) {
 	ranges := status.Ranges
 	if ranges.Unowned > 0 {
 		action := "Start a node."
+		if len(status.Nodes) > 0 {
+			action = "Start a node, or run `phasordb drain --node " + quoteArgument(status.Nodes[0].Name) + " --cancel`."
+		}
 		if slices.ContainsFunc(status.Nodes, func(node series.NodeStatus) bool { return !node.Draining }) ||
 			slices.ContainsFunc(status.DownNodes, func(node series.DownNode) bool { return node.Reachable }) {
 			action = "A takeover assigns them within seconds. " +

@@ -54,7 +54,7 @@ func (o *observation) diagnoseQuorum(problems *problemList, voters []series.Vote
 	if unreachable := listUnreachableVoters(voters); len(unreachable) > 0 {
 		action = "Start " + strings.Join(unreachable, ", ") + ", or repair the network."
 	}
-	problems.add(critical, "config_store_unavailable", action+o.describePromotion(voters),
+	problems.add(critical, "config_store_unavailable", action+o.describePromotion(),
 		"no config store member (%s) completes a read, so takeovers and flushes wait and this status may be stale", strings.Join(failed, ", "))
 	return false
 }

@@ -78,7 +78,7 @@ func (o *observation) diagnoseGroup(problems *problemList, name string, group gr
 	case !group.isMajority(group.reachableCount):
 		action := "Restart the unreachable replicas with their data directories, or repair the network. Leave the others running."
 		if o.registry != nil { // Otherwise the problem of the config store has the command.
-			action += o.describePromotion(nil)
+			action += o.describePromotion()
 		}
 		problems.add(critical, "journal_majority_unreachable", action,
 			"only %d of %d replicas of journal group %s answer, so its nodes serve no writes or queries",

@@ -42,9 +42,9 @@ func (o *observation) diagnoseLayout(status series.ClusterStatus) []series.Probl
 			servers.diagnoseDomains(&advisories, allLocations)
 		}
 	}
-	if len(status.Nodes) == 1 {
-		advisories.add(warning, "single_node", "Start another node.",
-			"%s is the only node, so its loss would stop all writes and queries", status.Nodes[0].Name)
+	if nodes := listUndrainedNodes(status); len(nodes) == 1 {
+		advisories.add(warning, "single_node", "Start another node, or cancel the drain of one.",
+			"%s is the only node that takes ranges, so its loss would stop all writes and queries", nodes[0].Name)
 	}
 	return advisories
 }

@@ -39,13 +39,14 @@ type Dependencies struct {
 
 // observation is the input of a status. A server that did not answer has no entry in the maps.
 type observation struct {
-	now          time.Time
-	state        *cluster.State
-	members      []configstore.MemberReport
-	coordinators []configstore.CoordinatorAnswer
-	registry     *configstore.Registry // It is nil if the config store did not answer.
-	nodes        map[cluster.JournalID]*pb.NodeStatus
-	replicas     map[cluster.ReplicaID]*pb.ReplicaStatus
+	now            time.Time
+	state          *cluster.State
+	members        []configstore.MemberReport
+	coordinators   []configstore.CoordinatorAnswer
+	registry       *configstore.Registry // It is nil if the config store did not answer.
+	nodes          map[cluster.JournalID]*pb.NodeStatus
+	replicas       map[cluster.ReplicaID]*pb.ReplicaStatus
+	unlistedStores unlistedStores
 	// isRunning covers the coordinators, and the nodes without an open journal.
 	isRunning map[configstore.Registration]bool
 }
@@ -131,6 +132,7 @@ func observeCluster(ctx context.Context, dependencies Dependencies, registry *co
 		func() { o.probeConfigStore(probeContext, dependencies) },
 		func() { o.nodes = peer.PollNodes(probeContext, scheduler, dependencies.Network, o.state) },
 		func() { o.probeReplicas(probeContext, dependencies) },
+		func() { o.probeUnlistedStores(probeContext, dependencies) },
 		func() {
 			if o.registry == nil {
 				o.registry, _ = store.ReadRegistry(probeContext) // A failure makes the status stale.

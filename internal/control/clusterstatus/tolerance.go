@@ -59,7 +59,7 @@ func (o *observation) listServerSets(status series.ClusterStatus) (sets []server
 		sets = append(sets, coordinators)
 	}
 	nodes := serverSet{description: "nodes", size: len(status.Nodes) + len(status.DownNodes), neededCount: 1}
-	for _, node := range status.Nodes {
+	for _, node := range listUndrainedNodes(status) {
 		if node.Reachable {
 			nodes.healthy = append(nodes.healthy, cluster.Location(cmp.Or(node.Location, node.Name)))
 		}
@@ -67,14 +67,24 @@ func (o *observation) listServerSets(status series.ClusterStatus) (sets []server
 	return append(append(sets, nodes), o.listStoreSets()...)
 }
 
-// listStoreSets returns nothing for a single object store, whose location is unknown. A store is lost only with its site.
+// listUndrainedNodes returns the nodes that a takeover can use.
+func listUndrainedNodes(status series.ClusterStatus) []series.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.Nodes), func(node series.NodeStatus) bool { return node.Draining })
+}
+
+// listStoreSets returns nothing for a single object store without a site. A store is lost only with its site.
 func (o *observation) listStoreSets() []serverSet {
-	if len(o.state.Stores.Stores) == 0 {
+	names := slices.Clone(o.unlistedStores.used)
+	for _, store := range o.getStoreList().Select(cluster.StoreSynchronized) {
+		names = append(names, store.Name)
+	}
+	size := len(o.state.Stores.Stores) + len(o.unlistedStores.used) + len(o.unlistedStores.unused)
+	if size == 0 {
 		return nil
 	}
-	stores := serverSet{description: "object stores with all data", size: len(o.state.Stores.Stores), neededCount: 1, safeCount: 1, isSiteWide: true}
-	for _, store := range o.getStoreList().Select(cluster.StoreSynchronized) {
-		stores.healthy = append(stores.healthy, cluster.Location(store.Name+"/-/-"))
+	stores := serverSet{description: "object stores with all data", size: size, neededCount: 1, safeCount: 1, isSiteWide: true}
+	for _, name := range names {
+		stores.healthy = append(stores.healthy, cluster.Location(name+"/-/-"))
 	}
 	return []serverSet{stores}
 }

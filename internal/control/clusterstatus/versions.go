@@ -83,6 +83,16 @@ func (o *observation) findFinalizationBlockers(target cluster.FormatVersion) Fin
 			blockers.Upgraded = append(blockers.Upgraded, describeServer("the config store member", member.Endpoint))
 		}
 	}
+	// The --etcd of a coordinator defaults to its own member.
+	for _, voter := range o.listVoters() {
+		switch description := "the voter " + voter.Name + " of the config store"; {
+		case slices.Contains(failedEndpoints, voter.Endpoint):
+		case voter.State == series.VoterRunning:
+			blockers.Upgraded = append(blockers.Upgraded, description)
+		default:
+			blockers.Unreachable = append(blockers.Unreachable, description)
+		}
+	}
 	for _, replica := range o.listReplicas() {
 		name := fmt.Sprintf("replica %s/%d", replica.Group, replica.Member)
 		blockers.checkServer(name, replica.Address, replica.ProgramVersion)

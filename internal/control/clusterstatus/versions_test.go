@@ -48,6 +48,7 @@ func TestEveryOutdatedOrSilentServerBlocksTheFinalization(t *testing.T) {
 			"", "a coordinator",
 		},
 		"silent member":  {func(o *observation) { o.members[0].ReadError = context.Canceled }, "", "the config store member"},
+		"unlisted voter": {func(o *observation) { o.setVoters(2, 3) }, "", "the voter c2 of the config store"},
 		"silent replica": {func(o *observation) { delete(o.replicas, makeReplicaID(1)) }, "", "replica g/1"},
 		"silent node":    {func(o *observation) { delete(o.nodes, 2) }, "", "node b"},
 		"down node":      {func(o *observation) { o.state.Journals[2].State = cluster.Sealed }, "", "node b"},

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/promotion"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -66,15 +65,14 @@ func (o *observation) diagnoseVoters(problems *problemList, voters []series.Vote
 }
 
 // describePromotion returns the sentence with the command that resumes service, or the empty string if the servers
-// that answer do not suffice. stoppedVoters has the voters of a config store that completes no read, or is nil.
-func (o *observation) describePromotion(stoppedVoters []series.VoterStatus) string {
+// that answer do not suffice.
+func (o *observation) describePromotion() string {
 	answers, hasQuorum, needsAttestation := o.listOwnCoordinators(), o.registry != nil, false
 	if !hasQuorum {
 		reports := configstore.ListReports(answers)
 		plan, err := promotion.PlanCoordinators(reports)
-		running := slices.DeleteFunc(slices.Clone(stoppedVoters), func(voter series.VoterStatus) bool { return voter.State != series.VoterRunning })
 		isExternal := slices.ContainsFunc(reports, func(report *pb.CoordinatorReport) bool { return report.Address == "" })
-		if err != nil || isExternal || len(running) >= cluster.Majority(len(stoppedVoters)) { // A running majority only needs an election.
+		if err != nil || isExternal || plan.HasRunningMajority { // A running majority only needs an election.
 			return ""
 		}
 		needsAttestation = len(plan.Restarted) > 0

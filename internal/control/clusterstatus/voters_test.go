@@ -57,3 +57,25 @@ func TestLossOfTheOnlySynchronizedStoreLosesData(t *testing.T) {
 	require.Equal(t, series.Tolerance{Failure: series.FailureSite, Outcome: series.OutcomeLosesData,
 		Reason: "without site s0, 0 of 2 object stores with all data remain"}, o.summarize().Tolerances[1])
 }
+
+func TestConfiguredStoreThatIsNotListedDoesNotCount(t *testing.T) {
+	o := observeHealthyCluster()
+	for id, replica := range o.state.Replicas {
+		replica.Location = cluster.Location(fmt.Sprintf("s%d/r/h", id.Member))
+	}
+	o.unlistedStores.addResponse(&pb.CheckStoreResponse{ConfiguredStores: []string{""}, SynchronizedStores: []string{""}})
+	require.Equal(t, series.OutcomeContinues, o.summarize().Tolerances[1].Outcome, "a store without a site")
+	o.unlistedStores.addResponse(&pb.CheckStoreResponse{ConfiguredStores: []string{"s0", "s1"}, SynchronizedStores: []string{"s0"}})
+	status := o.summarize()
+	require.Equal(t, series.Tolerance{Failure: series.FailureSite, Outcome: series.OutcomeLosesData,
+		Reason: "without site s0, 0 of 2 object stores with all data remain"}, status.Tolerances[1])
+	require.Len(t, status.Problems, 1)
+	require.Equal(t, "object_store_absent", status.Problems[0].Code)
+}
+
+func TestDrainedNodeDoesNotCount(t *testing.T) {
+	o := observeHealthyCluster()
+	o.state.Journals[2].Draining = true
+	require.Equal(t, series.Tolerance{Failure: series.FailureMachine, Outcome: series.OutcomeNeedsOperator,
+		Reason: "without machine a, 0 of 2 nodes remain"}, o.summarize().Tolerances[0])
+}

@@ -22,27 +22,53 @@ const (
 
 var errDivergedMember = errors.New("the endpoint serves an empty, foreign or outdated config store")
 
-// markDiverged excludes a member that has proved not to continue the history. One member cannot
-// overrule the others, so the history counts as replaced only once most connected members have diverged.
-func (p *memberPool) markDiverged(divergedIndex int) {
-	if !p.isDiverged(divergedIndex) {
-		slog.Warn("ignoring a config store endpoint", "endpoint", p.members[divergedIndex].Endpoint(), "error", errDivergedMember)
+// markDiverged excludes a member that has proved not to continue the history.
+func (p *memberPool) markDiverged(index int) {
+	if !p.isDiverged(index) {
+		slog.Warn("ignoring a config store endpoint", "endpoint", p.members[index].Endpoint(), "error", errDivergedMember)
 		defer p.hasNewDivergence.Notify()
 	}
-	p.divergedAt[divergedIndex].Store(new(p.scheduler.Now()))
-	var divergedCount, otherCount int
+	p.divergedAt[index].Store(new(p.scheduler.Now()))
+	p.hasDivergence.Notify()
+}
+
+// isReplaced reads the history of each diverged member. One later generation or other promotion ends the own history, and no number of
+// earlier histories does. Among the others, one member cannot overrule the rest, so most connected members must have diverged.
+func (p *memberPool) isReplaced(ctx context.Context) bool {
+	ctx, cancel := p.scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var diverged []etcd.Member
+	agreeingCount, opposingCount, own := 0, 0, p.history.getCurrent()
 	for index, member := range p.members {
-		switch {
-		case index != divergedIndex && !member.IsConnected():
-		case p.isDiverged(index):
-			divergedCount++
-		default:
-			otherCount++
+		if p.isDiverged(index) {
+			diverged = append(diverged, member)
+		} else if member.IsConnected() {
+			agreeingCount++
 		}
 	}
-	if divergedCount > otherCount {
-		p.history.markReplaced()
+	votes := p.requestVotes(ctx, diverged)
+	for range diverged {
+		_, vote := votes.Next()
+		if vote == nil {
+			continue
+		}
+		other := findHistory(vote.Entries)
+		if other.Compare(own) != lineage.Ancestor {
+			opposingCount++
+		}
+		if !p.history.acceptPromotions(vote.Entries...) || other.IsRestoreOf(own) || opposingCount > agreeingCount {
+			return true
+		}
 	}
+	return false
+}
+
+// requestVotes reads clusterKey from each of members. A serializable read also gets the vote of a member without a leader. A failed one is nil.
+func (p *memberPool) requestVotes(ctx context.Context, members []etcd.Member) task.Calls[*etcd.GetResponse] {
+	return task.StartCalls(p.scheduler, len(members), func(index int) *etcd.GetResponse {
+		vote, _ := members[index].Get(ctx, etcd.GetRequest{Key: clusterKey, IsSerializable: true})
+		return vote
+	})
 }
 
 func (p *memberPool) isDiverged(index int) bool {
@@ -98,19 +124,15 @@ func (m checkedMember) checkHeader(header etcd.Header, minRevision int64) error 
 	return errDivergedMember
 }
 
-// confirmIdentity is for a Store that has no history yet. It fails unless the members that agree with response,
-// which includes clusterKey if that exists, outnumber those that store another cluster or generation.
+// confirmIdentity is for a Store that has no history yet. response includes clusterKey if that exists. It fails if a member has a later
+// history, and unless the members that agree with response outnumber those that store neither its history nor an earlier one.
 func (p *memberPool) confirmIdentity(ctx context.Context, response *etcd.GetResponse) error {
 	if len(p.members) == 1 || p.history.identity.Load() != nil {
 		return nil
 	}
 	voteContext, cancel := p.scheduler.WithTimeout(ctx, identityVoteTimeout)
 	defer cancel()
-	// A serializable read also gets the vote of a member that is electing a leader.
-	votes := task.StartCalls(p.scheduler, len(p.members), func(index int) *etcd.GetResponse {
-		vote, _ := p.members[index].Get(voteContext, etcd.GetRequest{Key: clusterKey, IsSerializable: true}) // It is nil after an error.
-		return vote
-	})
+	votes := p.requestVotes(voteContext, p.members)
 	expected := decodeIdentity(response.Header, response.Entries...)
 	var agreeingCount, opposingCount int
 	for range p.members {
@@ -118,13 +140,14 @@ func (p *memberPool) confirmIdentity(ctx context.Context, response *etcd.GetResp
 		if vote == nil {
 			continue
 		}
-		switch relation := decodePromotions(vote.Entries).Compare(decodePromotions(response.Entries)); {
-		case relation == lineage.Diverged:
+		switch relation := findHistory(vote.Entries).Compare(findHistory(response.Entries)); {
+		case decodePromotions(vote.Entries).Compare(decodePromotions(response.Entries)) == lineage.Diverged:
 			return lineage.ErrPromotedTwice
-		case relation == lineage.Descendant && decodeIdentity(vote.Header, vote.Entries...) == expected:
-			return fmt.Errorf("%w: another endpoint has a later promotion", errDivergedMember)
+		case relation == lineage.Descendant:
+			return fmt.Errorf("%w: another endpoint has a later generation or promotion", errDivergedMember)
 		case vote.ClusterID == response.ClusterID && decodeIdentity(vote.Header, vote.Entries...) == expected:
 			agreeingCount++
+		case relation == lineage.Ancestor:
 		case len(vote.Entries) > 0:
 			opposingCount++
 		}

@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/memetcd"
 	"github.com/phasordb/phasordb/test/simulation/network"
 	"github.com/phasordb/phasordb/test/simulation/virtual"
@@ -107,6 +109,51 @@ func TestStartingServerSkipsAnEndpointFromBeforeAPromotion(t *testing.T) {
 	})
 }
 
+func TestServerStopsAtAnotherPromotionWithALowerRevision(t *testing.T) {
+	runDivergenceTest(t, func(f *divergenceFixture) {
+		running := f.loadStore(f.original)
+		other := *running.Snapshot()
+		other.Promotions = []uint64{8}
+		f.foreign.PutKey(clusterKey, encodeClusterConfig(&other))
+		f.setRetention(running, time.Hour)
+		assert.NoError(t, running.RecordPromotion(t.Context(), 7))
+		f.members[0].Close()
+		f.startMember(f.foreign, 0)
+		f.client.Process.Sleep(t.Context(), 5*identityCheckInterval)
+		assert.True(t, task.TryReceive(running.Replaced()))
+	})
+}
+
+// putGeneration gives etcdCluster the cluster of state in generation.
+func putGeneration(etcdCluster *memetcd.Cluster, state *cluster.State, generation uint64) {
+	restored := cluster.NewState(state.ClusterID, len(state.Ranges))
+	restored.Generation = generation
+	etcdCluster.PutKey(clusterKey, encodeClusterConfig(restored))
+}
+
+// The first of three endpoints has been restored, and the other two still serve the former generation.
+func TestLaterGenerationOutvotesAnyNumberOfEndpoints(t *testing.T) {
+	runDivergenceTest(t, func(f *divergenceFixture) {
+		former := f.loadStore(f.original)
+		f.foreign.LoseAllDisks(2)
+		putGeneration(f.foreign, former.Snapshot(), 1)
+		f.members[0].Close()
+		f.startMember(f.foreign, 0)
+		f.client.Process.Sleep(t.Context(), 5*identityCheckInterval)
+		assert.True(t, task.TryReceive(former.Replaced()), "a server of the former generation continues")
+
+		for _, member := range f.members[1:] {
+			member.Close()
+		}
+		restored := f.loadStore(f.original)
+		f.startMember(f.original, 1)
+		f.startMember(f.original, 2)
+		f.client.Process.Sleep(t.Context(), 3*divergenceLifetime)
+		assert.EqualValues(t, 1, restored.Snapshot().Generation)
+		assert.False(t, task.TryReceive(restored.Replaced()), "a server of the restored generation has stopped")
+	})
+}
+
 func TestRollbackOfAQuorumIsRefused(t *testing.T) {
 	for _, runningCount := range []int{2, 3} {
 		runDivergenceTest(t, func(f *divergenceFixture) {
@@ -127,4 +174,34 @@ func TestRollbackOfAQuorumIsRefused(t *testing.T) {
 			assert.ErrorIs(t, err, errDivergedMember)
 		})
 	}
+}
+
+// The revision of the lost change is compacted, so the absent key could also have been deleted.
+func TestKnownIssuePartialMirrorMissesACompactedRollback(t *testing.T) {
+	runDivergenceTest(t, func(f *divergenceFixture) {
+		complete := f.loadStore(f.original)
+		partial, err := complete.Redial()
+		assert.NoError(t, err)
+		partial.LimitMirror()
+		assert.NoError(t, partial.Load(t.Context()))
+		earlierRevision := complete.Snapshot().Revision
+		f.setRetention(complete, time.Hour)
+		f.client.Process.Sleep(t.Context(), time.Second)
+		for _, member := range f.members {
+			member.Close()
+		}
+		f.original.RollBack(earlierRevision)
+		f.original.SkipRevisions(3)
+		f.original.PutKey(settingsKey, encodeSettings(&cluster.Settings{}))
+		f.original.Compact()
+		for index := range f.members {
+			f.startMember(f.original, index)
+		}
+		f.client.Process.Sleep(t.Context(), 5*identityCheckInterval)
+		assert.True(t, task.TryReceive(complete.Replaced()), "a complete mirror continues")
+		if !task.TryReceive(partial.Replaced()) {
+			err = errors.New("the partial mirror continues")
+		}
+		expectedfailure.RequireFailure(t, err, "the partial mirror continues")
+	})
 }

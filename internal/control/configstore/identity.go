@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -32,6 +33,22 @@ func decodeIdentity(header etcd.Header, entries ...*mvccpb.KeyValue) identity {
 		return identity{}
 	}
 	return identity{lineage.Identity{ClusterID: config.Id, Generation: config.Generation, GenerationID: config.GenerationId, RangeCount: int(config.RangeCount)}, header.ClusterID}
+}
+
+// HistoryKey is the key in etcd whose value DecodeHistory takes.
+const HistoryKey = clusterKey
+
+// DecodeHistory returns the zero value if value is empty or damaged, and during a restore.
+func DecodeHistory(value []byte) lineage.History {
+	var config pb.ClusterConfig
+	if config.UnmarshalVT(value) != nil || config.RestoreId != 0 {
+		return lineage.History{}
+	}
+	return lineage.History{ClusterID: config.Id, Generation: config.Generation, GenerationID: config.GenerationId, Promotions: config.Promotions}
+}
+
+func findHistory(entries []*mvccpb.KeyValue) lineage.History {
+	return DecodeHistory(findClusterEntry(entries).GetValue())
 }
 
 // history records which history a Store uses, and whether etcd has left it.
@@ -62,6 +79,13 @@ func (h *history) recordClusterEntry(entry *mvccpb.KeyValue) {
 	if h.clusterEntry == nil || entry.ModRevision > h.clusterEntry.ModRevision {
 		h.clusterEntry = entry
 	}
+}
+
+// getCurrent requires a recorded listing.
+func (h *history) getCurrent() lineage.History {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return DecodeHistory(h.clusterEntry.Value)
 }
 
 func (h *history) matchesIdentity(response *etcd.GetResponse) bool {

@@ -53,6 +53,7 @@ func (m *mirror) start(ctx context.Context) {
 	}
 	m.scheduler.Go(func() { m.monitorHistory(ctx) })
 	m.scheduler.Go(func() { m.confirmDivergences(ctx) })
+	m.scheduler.Go(func() { m.detectReplacement(ctx) })
 }
 
 func selectKeys(omitsRoots bool) etcd.KeyRange {
@@ -249,6 +250,15 @@ func (m *mirror) confirmDivergences(ctx context.Context) {
 	}
 }
 
+func (m *mirror) detectReplacement(ctx context.Context) {
+	for m.scheduler.Wait(ctx, m.pool.hasDivergence) {
+		if m.pool.isReplaced(ctx) {
+			m.history.markReplaced()
+			return
+		}
+	}
+}
+
 // pollMember marks a member that does not continue the history. The next poll repeats a failed read.
 func (m *mirror) pollMember(ctx context.Context, index int) {
 	if m.pollIdentity(ctx, index) || m.pollHistorySamples(ctx, m.pool.members[index]) {
@@ -259,16 +269,18 @@ func (m *mirror) pollMember(ctx context.Context, index int) {
 // pollIdentity reports whether the member at index has another identity than the history, or a lower revision.
 func (m *mirror) pollIdentity(ctx context.Context, index int) (hasDiverged bool) {
 	knownRevision := m.snapshots.getCurrent().state.Revision
+	var isLaterGeneration bool
 	isContradictedBy := func(request etcd.GetRequest) bool {
 		startTime := m.scheduler.Now()
 		response, err := m.readOnce(ctx, m.pool.members[index], request)
 		if err == nil {
 			m.recordRoundTrip(index, startTime)
+			isLaterGeneration = findHistory(response.Entries).IsRestoreOf(m.history.getCurrent())
 		}
 		return err == nil && (response.Revision < knownRevision || !m.history.matchesIdentity(response))
 	}
-	// A linearizable read costs a round of Raft messages, but only it proves a divergence.
-	return isContradictedBy(etcd.GetRequest{Key: clusterKey, IsSerializable: true}) && isContradictedBy(etcd.GetRequest{Key: clusterKey})
+	// A linearizable read costs a round of Raft messages, but only it proves that a member is not merely behind.
+	return isContradictedBy(etcd.GetRequest{Key: clusterKey, IsSerializable: true}) && (isLaterGeneration || isContradictedBy(etcd.GetRequest{Key: clusterKey}))
 }
 
 func (m *mirror) recordRoundTrip(index int, startTime time.Time) {

@@ -43,8 +43,9 @@ type memberPool struct {
 	// getKnownRevision returns a revision that the history has reached, or zero.
 	getKnownRevision func() int64
 	// divergedAt has the time at which each member last contradicted the history, or nil.
-	divergedAt       []atomic.Pointer[time.Time]
-	hasNewDivergence task.Signal
+	divergedAt []atomic.Pointer[time.Time]
+	// hasDivergence is notified of each such contradiction, and hasNewDivergence only of a member's first.
+	hasDivergence, hasNewDivergence task.Signal
 
 	mutex           sync.Mutex
 	runningAttempts []*context.CancelFunc
@@ -54,7 +55,7 @@ func newMemberPool(scheduler task.Scheduler, members []etcd.Member, history *his
 	return &memberPool{
 		scheduler: scheduler, members: members, hedges: retry.NewBudget(scheduler, hedgeBudget),
 		history: history, getKnownRevision: getKnownRevision,
-		divergedAt: make([]atomic.Pointer[time.Time], len(members)), hasNewDivergence: task.NewSignal(),
+		divergedAt: make([]atomic.Pointer[time.Time], len(members)), hasDivergence: task.NewSignal(), hasNewDivergence: task.NewSignal(),
 	}
 }
 

@@ -22,6 +22,8 @@ type CoordinatorPlan struct {
 	Survivors []*pb.CoordinatorReport
 	// IsMinority means that the other voters could be promoted too.
 	IsMinority bool
+	// HasRunningMajority means that the survivors would have a quorum if they reached each other.
+	HasRunningMajority bool
 	// HasFence means that a promotion has stopped a survivor, and may have promoted a member that does not answer now.
 	HasFence bool
 	// Restarted names the survivors that the proof needs, although they have restarted since they last voted.
@@ -36,7 +38,9 @@ func PlanCoordinators(reports []*pb.CoordinatorReport) (*CoordinatorPlan, error)
 	if err := CheckSingleLineage(reports); err != nil {
 		return nil, err
 	}
-	voters := listVotersOfLargestCluster(reports)
+	voters := slices.DeleteFunc(OmitForeignReports(reports), func(report *pb.CoordinatorReport) bool {
+		return !report.GetLastMembership().HasVoter(report.Member)
+	})
 	if len(voters) == 0 {
 		return nil, fmt.Errorf("%w: none of the %d coordinators that answer has the disk of a voter", ErrTooFewSurvivors, len(reports))
 	}
@@ -44,6 +48,11 @@ func PlanCoordinators(reports []*pb.CoordinatorReport) (*CoordinatorPlan, error)
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 	})}
 	plan.HasFence = slices.ContainsFunc(voters, func(report *pb.CoordinatorReport) bool { return report.Fence != 0 })
+	membership := plan.Newest.GetLastMembership()
+	running := slices.DeleteFunc(slices.Clone(voters), func(report *pb.CoordinatorReport) bool {
+		return !report.IsRunning || !membership.HasVoter(report.Member)
+	})
+	plan.HasRunningMajority = len(running) >= cluster.Majority(len(membership.Voters))
 	needsRestarted := false
 	for _, membership := range plan.Newest.Memberships {
 		survivors := slices.DeleteFunc(slices.Clone(voters), func(report *pb.CoordinatorReport) bool { return !membership.HasVoter(report.Member) })
@@ -71,25 +80,25 @@ func CheckSingleLineage(reports []*pb.CoordinatorReport) error {
 
 func findNewestLineage(reports []*pb.CoordinatorReport) (_ lineage.Promotions, isFound bool) {
 	var lists []lineage.Promotions
-	for _, report := range reports {
-		lists = append(lists, report.GetPromotions())
+	for _, report := range OmitForeignReports(reports) {
+		if report.Member != 0 { // The list of a member without a log can be that of another etcd cluster.
+			lists = append(lists, report.GetPromotions())
+		}
 	}
 	return lineage.FindNewest(lists)
 }
 
-// listVotersOfLargestCluster omits a disk from before a restore, whose log does not compare with the others.
-func listVotersOfLargestCluster(reports []*pb.CoordinatorReport) (largest []*pb.CoordinatorReport) {
-	byCluster := map[uint64][]*pb.CoordinatorReport{}
+// OmitForeignReports returns reports without the members of another etcd cluster than the current one, such as a disk from before a restore.
+// Their logs and their promotions do not compare with the others.
+func OmitForeignReports(reports []*pb.CoordinatorReport) []*pb.CoordinatorReport {
+	var members []lineage.Member
 	for _, report := range reports {
-		voters := byCluster[report.EtcdCluster]
-		if report.GetLastMembership().HasVoter(report.Member) {
-			voters = append(voters, report)
-		}
-		if byCluster[report.EtcdCluster] = voters; len(voters) > len(largest) {
-			largest = voters
-		}
+		members = append(members, lineage.Member{EtcdClusterID: report.EtcdCluster, History: lineage.DecodeHistory(report.History)})
 	}
-	return largest
+	currentID := lineage.FindCurrentEtcdCluster(members)
+	return slices.DeleteFunc(slices.Clone(reports), func(report *pb.CoordinatorReport) bool {
+		return report.EtcdCluster != 0 && report.EtcdCluster != currentID
+	})
 }
 
 func listRestarted(reports []*pb.CoordinatorReport) []*pb.CoordinatorReport {
@@ -138,6 +147,10 @@ func (p *promoter) promoteCoordinators(ctx context.Context, survivors []survivor
 	firstPlan, err := p.planCoordinators(survivors)
 	if err != nil {
 		return err
+	}
+	if firstPlan.HasRunningMajority {
+		return fmt.Errorf("a majority of the coordinators runs without a quorum (%s), so they do not reach each other, or are electing a leader; nothing was changed: "+
+			"run the command on a machine of the side that is to continue, or stop the coordinators of the other side", strings.Join(listNames(firstPlan.Survivors), ", "))
 	}
 	request := &pb.PromotionRequest{Promotion: p.id}
 	isFenced := func(report *pb.CoordinatorReport) bool { return report.Fence == p.id && !report.IsRunning }

@@ -41,7 +41,7 @@ func TestPlanCoordinators(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var survivors reports
 			for member := uint64(1); member <= 3; member++ {
-				survivors = append(survivors, &pb.CoordinatorReport{Name: fmt.Sprint(member), Member: member, HasVoted: true, Term: 2, Index: 10 + member,
+				survivors = append(survivors, &pb.CoordinatorReport{Name: fmt.Sprint(member), EtcdCluster: 1, Member: member, HasVoted: true, Term: 2, Index: 10 + member,
 					Memberships: []*pb.Membership{makeMembership(1, 2, 3, 4, 5, 6)}})
 			}
 			test.change(survivors)
@@ -54,6 +54,33 @@ func TestPlanCoordinators(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Two members of a restored config store answer, and three from before the restore, which had been promoted.
+func TestPlanCoordinatorsContinuesTheLaterGeneration(t *testing.T) {
+	var reports []*pb.CoordinatorReport
+	for member := uint64(1); member <= 5; member++ {
+		report := &pb.CoordinatorReport{EtcdCluster: 1, Member: member, Index: 99, Promotions: []uint64{7},
+			History: &pb.History{ClusterId: 5}, Memberships: []*pb.Membership{makeMembership(1, 2, 3)}}
+		if member > 3 {
+			report.EtcdCluster, report.Index, report.Promotions, report.History.Generation = 2, member, []uint64{8}, 1
+			report.Memberships = []*pb.Membership{makeMembership(4, 5, 6)}
+		}
+		reports = append(reports, report)
+	}
+	plan, err := PlanCoordinators(reports)
+	require.NoError(t, err)
+	require.Equal(t, reports[3:], plan.Survivors)
+}
+
+// The command reaches both sides of a partition. Its nil Dependencies and survivors would panic at any step.
+func TestRunningMajorityIsNotFenced(t *testing.T) {
+	var survivors []survivor
+	for member := uint64(1); member <= 6; member++ {
+		survivors = append(survivors, survivor{Report: &pb.CoordinatorReport{EtcdCluster: 1, Member: member, Address: "address", IsRunning: true, HasVoted: true,
+			Memberships: []*pb.Membership{makeMembership(1, 2, 3, 4, 5, 6)}}})
+	}
+	require.ErrorContains(t, new(promoter).promoteCoordinators(t.Context(), survivors), "do not reach each other")
 }
 
 // Member 3 rejoins as a learner, so the lost site has three of the five voters.

@@ -93,6 +93,19 @@ func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*d
 	return disks
 }
 
+// checkEarlierGenerations reports each disk with records that an earlier restore did not inspect.
+// Its group can have continued the former history since then, and no plan replays those writes.
+func (p *planner) checkEarlierGenerations(answers []answer) {
+	for _, next := range answers {
+		found := next.disk
+		if found != nil && found.checkpoint != nil && found.checkpoint.Generation < p.base.Generation &&
+			len(found.journals) > 0 && !found.isRegisteredAs(p.base.Replicas[found.replica]) {
+			p.addRisk("replica %v at %q has records of generation %d, and the restore of generation %d did not include that disk, so writes that only it holds are lost",
+				found.replica, found.address, found.checkpoint.Generation, p.base.Generation)
+		}
+	}
+}
+
 // planReplicas registers exactly the disks that answered. A replica that did not may belong
 // to a cluster that still runs, so the restored one keeps neither its address nor its disk,
 // and forgets a group of which no member answered. If neither a registered disk nor a member of a

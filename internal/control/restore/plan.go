@@ -57,6 +57,7 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: cluster.RestoreNodeName, State: cluster.Sealed}
 	p.mergeDisks()
 	p.checkOwners()
+	p.checkEarlierGenerations(answers)
 	p.planReplicas()
 	later := map[uint32][]cluster.Slice{}
 	for _, id := range slices.Sorted(maps.Keys(p.journals)) {

@@ -93,6 +93,18 @@ func TestPlanReportsWhatItCannotProve(t *testing.T) {
 	}
 }
 
+func TestPlanReportsADiskThatTheLastRestoreDidNotInclude(t *testing.T) {
+	former, disks := newTestCluster()
+	base := *former
+	base.Generation = 1
+	_, risks := planState(&base, makeAnswers(disks), 2, placeholder)
+	require.Empty(t, risks, "the last restore has registered every disk")
+	base.Replicas[getReplicaID(0)] = &cluster.Replica{ID: getReplicaID(0), GroupSize: 3, Rebuilding: true}
+	_, risks = planState(&base, makeAnswers(disks), 2, placeholder)
+	require.Len(t, risks, 1)
+	require.Contains(t, risks[0], "has records of generation 0")
+}
+
 func TestPlanReportsRecordsThatALaterStateHasFreed(t *testing.T) {
 	for name, test := range map[string]struct {
 		freedBy           *pb.StateVersion

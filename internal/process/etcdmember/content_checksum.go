@@ -3,6 +3,7 @@ package etcdmember
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,7 +20,13 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const checksumInterval = 2 * time.Second
+const (
+	checksumInterval = 2 * time.Second
+	// idleVerificationInterval separates the reads of all keys while none changes.
+	idleVerificationInterval = 30 * time.Second
+)
+
+var errAlteredEntry = errors.New("an entry of the etcd database has changed without a write")
 
 // contentChecksum covers all keys at one revision, because etcd has no checksums for the values in its database.
 type contentChecksum struct {
@@ -42,14 +49,26 @@ func hashEntry(entry *mvccpb.KeyValue) uint64 {
 	return digest.Sum64()
 }
 
-// maintainChecksum stores the checksum of each new revision that it observes, until server stops.
+// checksumWriter remembers the last listing, so that damage which the running member reads back enters no checksum.
+type checksumWriter struct {
+	revision int64
+	hashes   map[uint64]bool
+}
+
+// maintainChecksum stores the checksum of each new revision that it observes, until server stops. It stops a server whose
+// database is damaged. The last checksum then keeps the member from resuming, so it copies the database of the others.
 func maintainChecksum(server *etcdserver.EtcdServer, dataDirectory string) {
-	for storedRevision := int64(0); ; {
-		if revision := server.KV().Rev(); revision != storedRevision {
-			if err := storeChecksum(server, dataDirectory); err != nil {
+	var writer checksumWriter
+	for storedRevision, storedAt := int64(0), time.Now(); ; {
+		if revision := server.KV().Rev(); revision != storedRevision || time.Since(storedAt) >= idleVerificationInterval {
+			if err := writer.storeChecksum(server, dataDirectory); errors.Is(err, errAlteredEntry) {
+				slog.Error("stopping the etcd member, because its disk is damaged", "error", err)
+				go stopWithoutPeers(server) // It waits for this function.
+				return
+			} else if err != nil {
 				slog.Warn("cannot store the checksum of the etcd database", "error", err)
 			}
-			storedRevision = revision
+			storedRevision, storedAt = revision, time.Now()
 		}
 		select {
 		case <-server.StoppingNotify():
@@ -60,16 +79,21 @@ func maintainChecksum(server *etcdserver.EtcdServer, dataDirectory string) {
 }
 
 // storeChecksum does not sync the file. An outdated or missing checksum is never taken for damage.
-func storeChecksum(server *etcdserver.EtcdServer, dataDirectory string) error {
+func (w *checksumWriter) storeChecksum(server *etcdserver.EtcdServer, dataDirectory string) error {
 	appliedIndex := server.AppliedIndex()
 	listing, err := server.KV().Range(context.Background(), []byte{0}, []byte{}, mvcc.RangeOptions{})
 	if err != nil {
 		return err
 	}
-	checksum := contentChecksum{Revision: listing.Rev, AppliedIndex: appliedIndex}
+	checksum, hashes := contentChecksum{Revision: listing.Rev, AppliedIndex: appliedIndex}, make(map[uint64]bool, len(listing.KVs))
 	for _, entry := range listing.KVs {
-		checksum.Sum += hashEntry(entry)
+		hash := hashEntry(entry)
+		if entry.ModRevision > listing.Rev || (entry.ModRevision <= w.revision && !w.hashes[hash]) {
+			return fmt.Errorf("key %q of revision %d: %w", entry.Key, entry.ModRevision, errAlteredEntry)
+		}
+		checksum.Sum, hashes[hash] = checksum.Sum+hash, true
 	}
+	w.revision, w.hashes = listing.Rev, hashes
 	content, err := binary.Append(nil, binary.LittleEndian, checksum)
 	if err != nil {
 		return err

@@ -71,3 +71,30 @@ func TestAlteredValueThatNoChecksumCoversYetIsDetected(t *testing.T) {
 	t.Parallel()
 	require.ErrorContains(t, verifyWithoutChecksum(makeAlteredDisk(t)), "in no entry of the log")
 }
+
+func TestRunningMemberStopsAtAnAlteredValue(t *testing.T) {
+	t.Parallel()
+	config, failures := makeConfigs(t, "a")[0], make(chan error, 1)
+	stop, err := Start(t.Context(), config, access.Policy{}, func(err error) { failures <- err })
+	require.NoError(t, err)
+	defer stopMember(t, config, stop)
+	client, path := connectClient(t, config), datadir.ToBackendFileName(config.DataDirectory)
+	response, err := client.Put(t.Context(), "root", "original value")
+	require.NoError(t, err)
+	offset := -1
+	require.Eventually(t, func() bool {
+		checksum, _ := readChecksum(config.DataDirectory)
+		content, _ := os.ReadFile(path) // The next poll repeats a failed read.
+		offset = bytes.Index(content, []byte("original value"))
+		return checksum.Revision == response.Header.Revision && offset >= 0
+	}, time.Minute, retryDelay)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("O"), int64(offset))
+	require.NoError(t, errors.Join(err, file.Close()))
+	_, _ = client.Put(newRequestContext(t.Context()), "other", "") // It only hastens the next checksum.
+	require.Eventually(t, func() bool { return len(failures) > 0 }, time.Minute, retryDelay)
+	require.ErrorIs(t, <-failures, errMemberStopped)
+	_, err = readDisk(config.DataDirectory)
+	require.ErrorContains(t, err, "checksum")
+}

@@ -27,6 +27,12 @@ type diskState struct {
 	// Name and PeerURL are those of the voter in the database. In an answer, they are those of the flags, which release 0.4.0 compares.
 	Name    string `json:"name,omitempty"`
 	PeerURL string `json:"peer_url,omitempty"`
+	// Release 0.5.0 sends none of the following. MemberID is etcd's.
+	MemberID uint64          `json:"member_id,omitempty"`
+	History  lineage.History `json:"history"`
+	// IsUnfenced is true if the file of the promotions is no copy, and has no fence. RecordedClusterID is the ClusterID in that file.
+	IsUnfenced        bool   `json:"is_unfenced,omitempty"`
+	RecordedClusterID uint64 `json:"recorded_cluster_id,omitempty"`
 
 	// raftTerm is the highest term that the member has stored.
 	raftTerm uint64
@@ -39,37 +45,44 @@ type peerState struct {
 	// Members is the membership as a running member knows it.
 	Members []memberRecord
 	IsVoter bool
-	// ClusterID is the etcd cluster of a running member.
+	// ClusterID and Progress are those of a running member.
 	ClusterID  uint64
+	Progress   progress
 	Promotions lineage.Promotions
 }
 
-// getClusterID returns zero if the etcd cluster is unknown. peer may be nil.
-func (peer *peerState) getClusterID() uint64 {
+// describeMember returns the zero value if the etcd cluster is unknown. peer may be nil.
+func (peer *peerState) describeMember() lineage.Member {
 	switch {
 	case peer == nil:
-		return 0
+		return lineage.Member{}
 	case peer.Disk != nil:
-		return peer.Disk.ClusterID
+		return lineage.Member{EtcdClusterID: peer.Disk.ClusterID, History: peer.Disk.History}
 	default:
-		return peer.ClusterID
+		return lineage.Member{EtcdClusterID: peer.ClusterID, History: peer.Progress.History}
 	}
 }
 
-// discountForeignMembers returns peers with a damaged disk in place of each member whose etcd cluster does not
-// have more members than every other. The logs of two clusters do not compare, and their voters form no quorum.
-func discountForeignMembers(peers map[string]*peerState) map[string]*peerState {
-	memberCounts := map[uint64]int{}
+// findCurrentClusterID is lineage.FindCurrentEtcdCluster.
+func findCurrentClusterID(peers map[string]*peerState) uint64 {
+	var members []lineage.Member
 	for _, peer := range peers {
-		memberCounts[peer.getClusterID()]++
+		members = append(members, peer.describeMember())
 	}
-	delete(memberCounts, 0)
-	result := maps.Clone(peers)
+	return lineage.FindCurrentEtcdCluster(members)
+}
+
+// discountForeignMembers returns peers with a damaged disk in place of each member of another etcd cluster
+// than the current one. The logs of two clusters do not compare, and their voters form no quorum.
+func discountForeignMembers(peers map[string]*peerState) map[string]*peerState {
+	currentID, result := findCurrentClusterID(peers), maps.Clone(peers)
 	for name, peer := range peers {
-		for otherID, otherCount := range memberCounts {
-			if id := peer.getClusterID(); id != 0 && id != otherID && memberCounts[id] <= otherCount {
-				result[name] = &peerState{Disk: &diskState{IsDamaged: true}}
-			}
+		id := peer.describeMember().EtcdClusterID
+		if id == 0 && currentID != 0 && peer != nil && peer.Disk != nil {
+			id = peer.Disk.RecordedClusterID
+		}
+		if id != 0 && id != currentID {
+			result[name] = &peerState{Disk: &diskState{IsDamaged: true}}
 		}
 	}
 	return result

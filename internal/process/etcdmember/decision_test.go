@@ -1,6 +1,10 @@
 package etcdmember
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
+)
 
 func TestChooseAction(t *testing.T) {
 	newWaiting := func(term, index uint64) *peerState {
@@ -84,6 +88,40 @@ func TestMemberOfAnotherEtcdClusterCountsAsADamagedDisk(t *testing.T) {
 		actual, reason := chooseAction("a", map[string]*peerState{"a": test.self, "b": test.second, "c": test.third})
 		if actual != test.expected {
 			t.Errorf("%s: the action is %d (%s), expected %d", name, actual, reason, test.expected)
+		}
+	}
+}
+
+func TestLaterGenerationOutranksMoreMembersAndPromotions(t *testing.T) {
+	former, restored := lineage.History{ClusterID: 5, Promotions: lineage.Promotions{7}}, lineage.History{ClusterID: 5, Generation: 1, Promotions: lineage.Promotions{7}}
+	formerDisk := &peerState{Promotions: lineage.Promotions{7}, Disk: &diskState{ClusterID: 1, Term: 9, Index: 99, IsVoter: true, History: former}}
+	discardedDisk := &peerState{Promotions: lineage.Promotions{7}, Disk: &diskState{IsDamaged: true, RecordedClusterID: 1}}
+	restoredDisk := &peerState{Disk: &diskState{ClusterID: 2, Term: 2, Index: 5, IsVoter: true, History: restored}}
+	newVoter := func(clusterID uint64, history lineage.History) *peerState {
+		return &peerState{ClusterID: clusterID, IsVoter: true, Members: make([]memberRecord, 3), Progress: progress{History: history}}
+	}
+	formerVoter, restoredVoter, divergedVoter := newVoter(1, former), newVoter(2, restored), newVoter(1, lineage.History{ClusterID: 5, Promotions: lineage.Promotions{7, 8}})
+	for name, test := range map[string]struct {
+		peers             []*peerState // The first one starts.
+		expected          action
+		expectedClusterID uint64
+	}{
+		"most disks are former":       {[]*peerState{formerDisk, formerDisk, formerDisk, formerDisk, restoredVoter, restoredVoter}, actionJoin, 2},
+		"the restored ones wait":      {[]*peerState{formerDisk, formerDisk, formerDisk, formerDisk, restoredDisk, restoredDisk}, actionWait, 2},
+		"the former ones run":         {[]*peerState{restoredDisk, formerVoter, formerVoter, formerVoter, nil}, actionWait, 2},
+		"one former disk is promoted": {[]*peerState{restoredDisk, formerDisk, restoredVoter, restoredVoter}, actionJoin, 2},
+		"it has been discarded":       {[]*peerState{restoredDisk, discardedDisk, restoredVoter, restoredVoter}, actionJoin, 2},
+		"both sides have continued":   {[]*peerState{restoredDisk, divergedVoter, divergedVoter, divergedVoter, nil}, actionWait, 2},
+	} {
+		peers := map[string]*peerState{}
+		for index, peer := range test.peers {
+			peers[string(rune('a'+index))] = peer
+		}
+		peers = (&supervisor{record: promotionRecord{Promotions: test.peers[0].Promotions}}).discountOtherLineages("a", peers)
+		actual, reason := chooseAction("a", peers)
+		if clusterID := findCurrentClusterID(peers); actual != test.expected || clusterID != test.expectedClusterID || len(peers["a"].Promotions) > 0 {
+			t.Errorf("%s: the action is %d (%s) in etcd cluster %d with the promotions %v, expected %d in %d with none",
+				name, actual, reason, clusterID, peers["a"].Promotions, test.expected, test.expectedClusterID)
 		}
 	}
 }

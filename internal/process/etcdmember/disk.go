@@ -22,6 +22,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
 const (
@@ -63,11 +65,11 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 	if err != nil {
 		return diskState{}, err
 	}
-	members, err := readDatabase(dataDirectory, log.entries)
+	members, history, err := readDatabase(dataDirectory, log.entries)
 	own := members[string(schema.BackendMemberKey(types.ID(log.metadata.GetNodeID())))]
 	state = diskState{IsVoter: own.isVoter(), ClusterID: log.metadata.GetClusterID(), Voters: listVoterURLs(slices.Collect(maps.Values(members)))}
 	state.Term, state.Index = log.getLastEntry()
-	state.raftTerm = log.state.GetTerm()
+	state.raftTerm, state.MemberID, state.History = log.state.GetTerm(), log.metadata.GetNodeID(), history
 	if state.IsVoter {
 		state.Name, state.PeerURL = own.Name, own.PeerURLs[0]
 	}
@@ -75,11 +77,11 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 }
 
 // readDatabase visits every key, and returns the members by their keys. entries are those of the log.
-func readDatabase(dataDirectory string, entries []*raftpb.Entry) (map[string]memberRecord, error) {
+func readDatabase(dataDirectory string, entries []*raftpb.Entry) (_ map[string]memberRecord, history lineage.History, _ error) {
 	path := datadir.ToBackendFileName(dataDirectory)
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, err)
+		return nil, history, fmt.Errorf("open %s: %w", path, err)
 	}
 	defer database.Close()
 	members := map[string]memberRecord{}
@@ -93,6 +95,7 @@ func readDatabase(dataDirectory string, entries []*raftpb.Entry) (map[string]mem
 		if err := verifyLoggedValues(transaction, checksum, entries); err != nil {
 			return err
 		}
+		history = readStoredHistory(transaction)
 		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, value []byte) error {
 				if !bytes.Equal(name, schema.Members.Name()) {
@@ -105,7 +108,7 @@ func readDatabase(dataDirectory string, entries []*raftpb.Entry) (map[string]mem
 			})
 		})
 	})
-	return members, err
+	return members, history, err
 }
 
 // discardDisk replaces the member's state by the empty directory discardedName, atomically and durably.

@@ -19,6 +19,8 @@ const (
 	syncProbeName     = "sync-probe"
 	syncProbeInterval = 500 * time.Millisecond
 	syncSampleCount   = 5
+	// hungSyncTime is the time of half of the samples.
+	hungSyncTime = syncSampleCount * syncProbeInterval / 2
 )
 
 // diskMeter measures fdatasync on the file system of the WAL. etcd's own measurements
@@ -95,13 +97,20 @@ func (m *diskMeter) endProbe(err error) {
 func (m *diskMeter) getLatency() (latency time.Duration, isKnown bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if age := time.Since(m.probeStart); !m.probeStart.IsZero() && age > syncSampleCount*syncProbeInterval/2 {
+	if age := time.Since(m.probeStart); !m.probeStart.IsZero() && age > hungSyncTime {
 		return age, true
 	}
 	if len(m.samples) < syncSampleCount {
 		return 0, false
 	}
 	return slices.Sorted(slices.Values(m.samples))[syncSampleCount/2], true
+}
+
+// isHung reports whether the running probe or the last one has exceeded hungSyncTime.
+func (m *diskMeter) isHung() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return (!m.probeStart.IsZero() && time.Since(m.probeStart) > hungSyncTime) || (len(m.samples) > 0 && m.samples[len(m.samples)-1] > hungSyncTime)
 }
 
 // reportLatency returns nanoseconds, or zero if the latency is unknown. It makes a new sync, because

@@ -47,6 +47,9 @@ type donorReport struct {
 	Voters map[string]uint64 `json:"voters"`
 	// Memberships has those IDs, and then their successor if the log has a change that is not yet applied.
 	Memberships [][]uint64 `json:"memberships"`
+	// StoredIndexes has an index that each other member has stored in its log, by its ID. Release 0.5.0 sends neither that nor Site.
+	StoredIndexes map[uint64]uint64 `json:"stored_indexes"`
+	Site          string            `json:"site"`
 
 	peerURL string
 }
@@ -63,6 +66,8 @@ type copyHeader struct {
 type donor struct {
 	server        *etcdserver.EtcdServer
 	dataDirectory string
+	site          string
+	histories     *historyMonitor
 }
 
 // wrapHandler adds the paths of a donor to etcd's peer handler.
@@ -117,6 +122,7 @@ func (d donor) fence(ctx context.Context, term uint64) (donorReport, error) {
 			continue
 		}
 		report := donorReport{ClusterID: log.metadata.GetClusterID(), MemberID: ownID, Term: log.state.GetTerm(), Voters: voters}
+		report.StoredIndexes, report.Site = d.histories.getStoredIndexes(), d.site
 		report.LastTerm, report.LastIndex = log.getLastEntry()
 		report.Memberships, err = listPossibleMemberships(slices.Sorted(maps.Values(voters)), log.listEntriesAfter(appliedIndex))
 		return report, err

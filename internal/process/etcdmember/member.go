@@ -87,6 +87,8 @@ type starter struct {
 	peerClient *http.Client
 	// stopPeerServer ends the peer server of the last launchEtcd.
 	stopPeerServer func()
+	// histories belongs to the etcd of the last launchEtcd.
+	histories *historyMonitor
 	// unusedID is a learner that this process added and never started.
 	unusedID uint64
 	// joinVoters is the result of readJoinVoters. prepareStart sets it.
@@ -110,7 +112,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	meter := cmp.Or(config.diskMeter, newDiskMeter())
 	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig(), identity: policy.Identity, stopPeerServer: func() {}}
 	monitor := &leaderMonitor{
-		voters: &voterLinks{clientTLS: s.clientTLS, links: map[types.ID]*voterLink{}},
+		voters: &voterLinks{clientTLS: s.clientTLS, meter: meter, links: map[types.ID]*voterLink{}},
 		meter:  meter, readTimeout: config.ElectionTimeout / readTimeoutDivisor, waitForExit: waitForExit,
 	}
 	if config.waitForExit != nil {
@@ -156,7 +158,8 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		stop()
 		return nil, err
 	}
-	_ = confirmVoters(ctx, member.Server) // The leader retries.
+	_ = recordAddresses(ctx, member.Server) // The next member that starts retries.
+	_ = confirmVoters(ctx, member.Server)   // The leader retries.
 	go confirmVotersAsLeader(ctx, member.Server)
 	// A file that was created after this start would otherwise attest the next one.
 	go task.System.Repeat(ctx, attestationCheckInterval, func() { consumeAttestation(config.DataDirectory) })
@@ -215,7 +218,9 @@ func newSettings(ctx context.Context, config Config, policy access.Policy) (*emb
 	// Each member applies its own limit to the log, so one that depended on --peers would let their memberships diverge.
 	settings.MaxLearners = math.MaxInt32
 	settings.EnableGRPCGateway = false
-	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuseOutdatedJoin, config.supervisor.refuseUntilJoined)}
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(refuseOutdatedJoin, config.supervisor.refuseUntilJoined), grpc.ChainStreamInterceptor(config.supervisor.refuseStreamUntilJoined),
+	}
 	settings.PeerTLSInfo = config.peerTLS
 	logger, err := newLogger()
 	if err != nil {

@@ -71,6 +71,25 @@ func (s *starter) checkAdmission(ctx context.Context, client *clientv3.Client) e
 	return nil
 }
 
+// recordAddresses writes the key of each voter that has never joined, such as the creator of the config store.
+// Without it, Remove would not know a member that a promotion has taken out of the membership. A sole voter may still move.
+func recordAddresses(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
+	voters := server.Cluster().Members()
+	for _, voter := range voters {
+		key, peerURL := addressKeyPrefix+voter.Name, voter.PeerURLs[0]
+		if stored, readError := readLocalKey(ctx, server, key); readError != nil || stored != "" || voter.Name == "" || len(voters) == 1 {
+			err = errors.Join(err, readError)
+			continue
+		}
+		isNotRemoved := clientv3.Compare(clientv3.Version(removedKeyPrefix+peerURL), "=", 0)
+		put := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(peerURL)}}
+		_, writeError := server.Txn(newRequestContext(ctx), &etcdserverpb.TxnRequest{
+			Compare: []*etcdserverpb.Compare{isNotRemoved.GetCompare()}, Success: []*etcdserverpb.RequestOp{{Request: put}}})
+		err = errors.Join(err, writeError)
+	}
+	return err
+}
+
 // leaveIfRemoved completes a Remove that listed the members before this one had added itself.
 func (s *starter) leaveIfRemoved(ctx context.Context, server *etcdserver.EtcdServer) error {
 	removed, err := readLocalKey(ctx, server, removedKeyPrefix+s.getPeerURL())

@@ -40,13 +40,22 @@ func stopMember(t *testing.T, config Config, stop func()) {
 // startMembers returns when all are voters, with a function for each that stops it before the end of the test.
 func startMembers(t *testing.T, configs ...Config) (stops []func()) {
 	t.Helper()
+	return startMembersWith(t, Start, configs...)
+}
+
+func startSupervised(ctx context.Context, config Config, policy access.Policy, fail func(error)) (stop func(), _ error) {
+	return StartSupervised(ctx, config, Identity{}, policy, fail)
+}
+
+func startMembersWith(t *testing.T, start func(context.Context, Config, access.Policy, func(error)) (func(), error), configs ...Config) (stops []func()) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)
 	stops, errs := make([]func(), len(configs)), make([]error, len(configs))
 	var starts sync.WaitGroup
 	for index, config := range configs {
 		starts.Go(func() {
-			stop, err := Start(ctx, config, access.Policy{}, func(error) {})
+			stop, err := start(ctx, config, access.Policy{}, func(error) {})
 			if errs[index] = err; err == nil {
 				stops[index] = sync.OnceFunc(func() { stopMember(t, config, stop) })
 				t.Cleanup(stops[index])

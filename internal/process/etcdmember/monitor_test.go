@@ -4,7 +4,6 @@ package etcdmember
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/test/clustertest/proxy"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -90,21 +88,17 @@ func TestLeaderWhoseMessagesAreLateIsReplacedUnlessAllDisksAreSlow(t *testing.T)
 	require.Eventually(t, members[0].isDeposed, 45*time.Second, retryDelay)
 }
 
-// The coordinators seal a node once reachVoters returns true, although a takeover also needs a commit.
-func TestKnownIssueVotersWithHungDisksCountAsAMajority(t *testing.T) {
+// The coordinators seal a node once reachVoters returns true, and a takeover also needs a commit.
+func TestVotersWithHungDisksAreNoMajority(t *testing.T) {
 	t.Parallel()
 	members := startTestMembers(t, testElectionTimeout)
+	isReached := func() bool { return members[0].reachVoters(t.Context()) }
 	for _, member := range members[1:] {
 		member.syncDelay.Store(int64(slowRequestTimeout))
 	}
-	time.Sleep(syncSampleCount * syncProbeInterval) // Their meters then report the hung probe.
-	var err error
-	for deadline := time.Now().Add(45 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(retryDelay) {
-		if members[0].reachVoters(t.Context()) {
-			err = errors.New("two of three voters have hung disks, but count as a majority")
-		}
-	}
-	expectedfailure.RequireFailure(t, err, "count as a majority")
+	require.Eventually(t, func() bool { return !isReached() }, 45*time.Second, retryDelay)
+	members[1].syncDelay.Store(0)
+	require.Eventually(t, isReached, 45*time.Second, retryDelay)
 }
 
 func TestExitOfTheLeaderNeedsTheAgreementOfAMajority(t *testing.T) {

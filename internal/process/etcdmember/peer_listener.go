@@ -95,7 +95,13 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		s.stopPeerServer()
 		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
 	}
-	gate.open(guardPeerHandler(member.Server, donor{member.Server, s.DataDirectory}.wrapHandler(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))))
+	if s.histories, err = s.startHistoryMonitor(member.Server); err != nil {
+		abortEtcd(member)
+		s.stopPeerServer()
+		return nil, err
+	}
+	handler := s.histories.addProgressHeader(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))
+	gate.open(guardPeerHandler(member.Server, donor{member.Server, s.DataDirectory, s.supervisor.getSite(), s.histories}.wrapHandler(handler)))
 	return member, nil
 }
 

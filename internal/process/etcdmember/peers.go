@@ -121,6 +121,7 @@ func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerSt
 		return nil
 	}
 	state.ClusterID, _ = strconv.ParseUint(response.Header.Get("X-Etcd-Cluster-ID"), 16, 64) // A waiting member sends none.
+	_ = json.Unmarshal([]byte(response.Header.Get(progressHeader)), &state.Progress)         // An absent header leaves it unknown.
 	state.IsVoter = isVoter(state.Members, peerURL)
 	// A member that crashed before it stored the membership learns it from its log.
 	if state.Disk == nil && len(state.Members) == 0 {

@@ -9,12 +9,10 @@ import (
 	"os"
 	"path/filepath"
 
-	renameio "github.com/google/renameio/v2/maybe"
-
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
 )
 
-// promotionFileName is absent from the data directory of a member that no promotion has affected.
+// promotionFileName names the file that records a member's promotions and its fence. Release 0.5.0 writes it only for a promotion.
 const promotionFileName = "promotion"
 
 // promotionRecord is the content of that file.
@@ -23,6 +21,12 @@ type promotionRecord struct {
 	Promotions lineage.Promotions `json:"promotions,omitempty"`
 	// Fence is the promotion that has counted this disk, or zero. Such a disk must not give the former voters a quorum again.
 	Fence uint64 `json:"fence,omitempty"`
+	// ClusterID and MemberID are etcd's, or zero if they are unknown. They outlast a damaged or discarded log.
+	ClusterID uint64 `json:"cluster_id,omitempty"`
+	MemberID  uint64 `json:"member_id,omitempty"`
+	// FileIdentity is the readFileIdentity of the file itself. Each change replaces the file, so a copy from before a fence has another.
+	// It is empty in the result of readPromotionRecord for a copy.
+	FileIdentity string `json:"file_identity,omitempty"`
 }
 
 // readPromotionRecord returns a fence if the file is unreadable, so that the member only joins.
@@ -36,16 +40,28 @@ func readPromotionRecord(dataDirectory string) (record promotionRecord) {
 		slog.Warn("cannot read the promotions of the etcd member", "path", path, "error", err)
 		return promotionRecord{Fence: math.MaxUint64}
 	}
+	if identity, _ := readFileIdentity(path); identity != record.FileIdentity { // It is empty after an error.
+		record.FileIdentity = ""
+	}
 	return record
 }
 
-func writePromotionRecord(dataDirectory string, record promotionRecord) error {
-	content, err := json.Marshal(record)
+// writePromotionRecord replaces the file atomically, and returns record with the new FileIdentity.
+func writePromotionRecord(dataDirectory string, record promotionRecord) (promotionRecord, error) {
+	path := filepath.Join(dataDirectory, promotionFileName)
+	if err := os.RemoveAll(path + ".new"); err != nil {
+		return record, err
+	}
+	file, err := os.OpenFile(path+".new", os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 	if err != nil {
-		return err
+		return record, err
 	}
-	if err := renameio.WriteFile(filepath.Join(dataDirectory, promotionFileName), content, 0o600); err != nil {
-		return err
+	record.FileIdentity, _ = readFileIdentity(file.Name()) // Without one, the member is no witness.
+	if err := errors.Join(json.NewEncoder(file).Encode(record), file.Sync(), file.Close()); err != nil {
+		return record, err
 	}
-	return syncDirectory(dataDirectory)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return record, err
+	}
+	return record, syncDirectory(dataDirectory)
 }

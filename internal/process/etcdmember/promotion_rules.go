@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -25,6 +26,8 @@ const promotionsHeader = "X-Phasordb-Promotions"
 
 // supersessionProbeInterval separates the probes of a promoted member that no other has joined yet.
 const supersessionProbeInterval = 2 * time.Second
+
+var errOnlyPromotedVoter = status.Error(codes.Unavailable, "the promoted etcd member waits until another coordinator has joined it")
 
 func (v *supervisor) getRecord() (_ promotionRecord, isPromoted bool) {
 	if v == nil {
@@ -53,16 +56,41 @@ func parsePromotionsHeader(header http.Header) (promotions lineage.Promotions) {
 	return promotions
 }
 
-// discountOtherLineages returns peers with a damaged disk in place of each member that is not of the newest lineage
-// that continues the own one, self included. If two such lineages have diverged, every member counts as damaged.
+// inspectDisk adds the record to the result of the function of that name.
+func (v *supervisor) inspectDisk(dataDirectory string) diskState {
+	record, _ := v.getRecord()
+	disk := inspectDisk(dataDirectory)
+	disk.IsUnfenced, disk.MemberID = record.Fence == 0 && record.FileIdentity != "", cmp.Or(disk.MemberID, record.MemberID)
+	disk.RecordedClusterID = record.ClusterID
+	return disk
+}
+
+func (v *supervisor) getSite() string {
+	if v == nil {
+		return ""
+	}
+	return string(v.identity.Location.GetSite())
+}
+
+// discountOtherLineages returns peers with a damaged disk in place of each member that is not of the current etcd cluster, or not of its newest
+// lineage that continues the own one, self included. If two such lineages have diverged, every member counts as damaged.
 func (v *supervisor) discountOtherLineages(self string, peers map[string]*peerState) map[string]*peerState {
 	record, _ := v.getRecord()
 	result := maps.Clone(peers)
-	own := *peers[self]
+	own := new(*peers[self])
 	if own.Promotions = record.Promotions; record.isSuperseded(peers) {
 		own.Promotions = own.Promotions[:len(own.Promotions)-1] // That promotion has served no client.
 	}
-	result[self] = &own
+	result[self] = own
+	for name, peer := range result {
+		// Each has writes that the other lacks, so no number of members may make one join the other.
+		if member := peer.describeMember(); member.EtcdClusterID != own.Disk.ClusterID && member.History.Compare(own.Disk.History) == lineage.Diverged {
+			result[name] = &peerState{Disk: &diskState{IsDamaged: true}}
+		}
+	}
+	// A restore begins an etcd cluster without promotions, so the lists of two clusters do not compare.
+	result = discountForeignMembers(result)
+	own = result[self]
 	var continuations []lineage.Promotions
 	for _, peer := range result {
 		if peer != nil && peer.Promotions.Compare(own.Promotions) != lineage.Diverged {
@@ -95,15 +123,15 @@ func (v *supervisor) applyFence(next action, reason string) (action, string) {
 	}
 }
 
-// recordJoin follows the removal of the disk for a join or a recovery. own is this member in the result of discountOtherLineages.
-func (v *supervisor) recordJoin(own *peerState) error {
+// recordJoin follows the removal of the disk for a join or a recovery. peers is the result of discountOtherLineages.
+func (v *supervisor) recordJoin(self string, peers map[string]*peerState) error {
 	if v == nil {
 		return nil
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.hasVoted, v.storedReport = false, nil
-	return v.saveRecord(promotionRecord{Promotions: own.Promotions})
+	return v.saveRecord(promotionRecord{Promotions: peers[self].Promotions, ClusterID: findCurrentClusterID(peers), MemberID: v.record.MemberID})
 }
 
 // isOnlyPromotedVoter reports whether no survivor has joined this promoted member yet. Until then, a repeated
@@ -124,9 +152,17 @@ func (v *supervisor) refuseUntilJoined(ctx context.Context, request any, _ *grpc
 		usesState = len(transaction.Success) == 0 || !bytes.HasPrefix(transaction.Success[0].GetRequestRange().GetKey(), []byte(removedKeyPrefix))
 	}
 	if usesState && v.isOnlyPromotedVoter() {
-		return nil, status.Error(codes.Unavailable, "the promoted etcd member waits until another coordinator has joined it")
+		return nil, errOnlyPromotedVoter
 	}
 	return handle(ctx, request)
+}
+
+// refuseStreamUntilJoined keeps a watch from delivering an entry that only this member has.
+func (v *supervisor) refuseStreamUntilJoined(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if v.isOnlyPromotedVoter() {
+		return errOnlyPromotedVoter
+	}
+	return handle(service, stream)
 }
 
 // waitForSecondVoter returns errMemberStopped if another promotion has continued without this member.

@@ -84,6 +84,7 @@ func (v *supervisor) describe() *pb.CoordinatorReport {
 		report = &pb.CoordinatorReport{
 			IsRunning: true, EtcdCluster: uint64(members.ID()), Member: uint64(v.server.MemberID()),
 			Term: v.server.Term(), Index: v.server.AppliedIndex(), Memberships: []*pb.Membership{listVoters(members.Members())},
+			History: v.running.histories.getHistory().ToMessage(),
 		}
 	} else {
 		report = &pb.CoordinatorReport{}
@@ -108,7 +109,9 @@ func readStoredReport(dataDirectory string) *pb.CoordinatorReport {
 		slog.Error("cannot read the log of the etcd member", "directory", dataDirectory, "error", err)
 		return nil
 	}
-	return &pb.CoordinatorReport{EtcdCluster: disk.ClusterID, Member: log.metadata.GetNodeID(), Term: disk.Term, Index: disk.Index, Memberships: log.memberships}
+	return &pb.CoordinatorReport{
+		EtcdCluster: disk.ClusterID, Member: disk.MemberID, Term: disk.Term, Index: disk.Index, Memberships: log.memberships, History: disk.History.ToMessage(),
+	}
 }
 
 // serveWhileWaiting serves the promotion service at the client address until stop has returned. v may be nil.

@@ -27,7 +27,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-// A member recovers if the running voters have no quorum without it, but intersect every quorum: 3 of 6.
+// A member recovers if the running voters have no quorum without it, but intersect every quorum: 3 of 6. It also needs a witness: see witness.go.
 // It moves them to a new term, replaces its disk by a copy of the one with the newest log, and keeps its member ID.
 //
 // Invariant: the copy has every entry that the member's forgotten acknowledgements can commit, and its term exceeds that of
@@ -56,10 +56,13 @@ func listDonorURLs(peers map[string]*peerState) (peerURLs []string) {
 }
 
 // recoverDisk fetches a copy into the directory recoveryName. ownTerm is the Raft term on the member's disk.
-func (s *starter) recoverDisk(ctx context.Context, donorURLs []string, ownTerm uint64) error {
+func (s *starter) recoverDisk(ctx context.Context, peers map[string]*peerState, donorURLs []string, ownTerm uint64) error {
 	// The first round changes nothing, so a recovery that cannot succeed costs no election.
 	reports, err := s.fenceDonors(ctx, donorURLs, 0)
 	if err != nil {
+		return err
+	}
+	if err := checkWitnesses(s.supervisor.getSite(), peers, reports); err != nil {
 		return err
 	}
 	term := (max(ownTerm, findHighestTerm(reports))/termsPerRecovery + 1) * termsPerRecovery

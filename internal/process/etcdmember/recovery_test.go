@@ -5,21 +5,28 @@ package etcdmember
 import (
 	"context"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/phasordb/phasordb/internal/process/access"
 )
 
-// Members a and b are a lost site. Each subtest restarts another member, and commits a key that needs it.
+// Members a and b are a lost site. Each step restarts another member, and commits a key that needs it.
 func TestRecovery(t *testing.T) {
 	t.Parallel()
 	configs := makeConfigs(t, "a", "b", "c", "d", "e", "f")
+	startMembers := func(t *testing.T, configs ...Config) []func() {
+		return startMembersWith(t, startSupervised, configs...)
+	}
 	stops := startMembers(t, configs...)
 	stops[2]()
 	formerID := t.TempDir()
@@ -42,42 +49,75 @@ func TestRecovery(t *testing.T) {
 		require.Len(t, listing.Kvs, keyCount)
 	}
 	commitKey(configs[2])
+	restart := func(index int, changeDisk func(directory string) error) {
+		stops[index]()
+		require.NoError(t, changeDisk(configs[index].DataDirectory))
+		stops[index] = startMembers(t, configs[index])[0]
+		commitKey(configs[index])
+	}
 	older := t.TempDir()
+	restart(3, func(directory string) error { return os.CopyFS(older, os.DirFS(directory)) })
+	requireStoredIndex(t, configs[2], configs[3])
+	restart(4, func(directory string) error { return os.RemoveAll(datadir.ToMemberDir(directory)) })
+	restart(5, discardDisk)
+
+	// With a and b, the restarted member may have been promoted. It waits until a answers with its original disk.
 	for _, step := range []struct {
 		name        string
 		index       int
 		replaceDisk func(directory string) error
 	}{
-		{"intact disk", 3, func(directory string) error { return os.CopyFS(older, os.DirFS(directory)) }},
+		{"old disk", 3, func(directory string) error { return replaceDirectory(directory, older) }},
 		{"disk with a former ID", 2, func(directory string) error { return replaceDirectory(directory, formerID) }},
 		{"empty disk", 4, os.RemoveAll},
-		{"old disk", 3, func(directory string) error { return replaceDirectory(directory, older) }},
-		{"last original disk is lost", 5, os.RemoveAll},
 	} {
+		config := configs[step.index]
 		stops[step.index]()
-		require.NoError(t, step.replaceDisk(configs[step.index].DataDirectory))
-		startTime := time.Now()
-		stops[step.index] = startMembers(t, configs[step.index])[0]
-		commitKey(configs[step.index])
-		t.Logf("%s: a key was committed %v after the start", step.name, time.Since(startTime))
+		require.NoError(t, step.replaceDisk(config.DataDirectory))
+		requireWaiting(t, config, step.name)
+		restarted := startMembers(t, config, configs[0])
+		stops[step.index] = restarted[0]
+		waitForConfirmation(t, slices.Concat(configs[:1], configs[2:]))
+		restarted[1]()
+		commitKey(config)
 	}
 
 	stops[2]()
 	renamed := configs[2]
-	renamed.Name, renamed.DataDirectory, renamed.Peers = "g", t.TempDir(), maps.Clone(renamed.Peers)
+	renamed.Name, renamed.Peers = "g", maps.Clone(renamed.Peers)
+	require.NoError(t, discardDisk(renamed.DataDirectory))
 	renamed.Peers["g"] = renamed.PeerListen
 	delete(renamed.Peers, "c")
-	require.ErrorContains(t, startMember(t, renamed), "the member is c at", "another name has the peer URL of c")
+	_, err := startSupervised(t.Context(), renamed, access.Policy{}, func(error) {})
+	require.ErrorContains(t, err, "the member is c at", "another name has the peer URL of c")
 	require.NoDirExists(t, filepath.Join(renamed.DataDirectory, recoveryName))
 
 	// Two running voters intersect no quorum of a, b, c and d.
 	stops[3]()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := Start(ctx, configs[2], access.Policy{}, func(error) {})
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+	requireWaiting(t, configs[2], "two donors")
 	startMembers(t, configs[:4]...)
 	commitKey(configs[0])
+}
+
+// requireStoredIndex waits until donor reports that member has stored the last entry that it has applied.
+func requireStoredIndex(t *testing.T, donor, member Config) {
+	status, err := connectClient(t, member).Status(t.Context(), member.ClientListen)
+	require.NoError(t, err)
+	roundTripper, err := etcdtransport.NewTransport(member.peerTLS, slowRequestTimeout)
+	require.NoError(t, err)
+	defer roundTripper.CloseIdleConnections()
+	asking := &starter{Config: member, peerClient: &http.Client{Transport: roundTripper}}
+	require.Eventually(t, func() bool {
+		reports, _ := asking.fenceDonors(t.Context(), []string{toPeerURL(donor.PeerListen)}, 0) // One donor does not suffice.
+		return len(reports) == 1 && reports[0].StoredIndexes[status.Header.MemberId] >= status.RaftAppliedIndex
+	}, time.Minute, 10*retryDelay)
+}
+
+func requireWaiting(t *testing.T, config Config, description string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := startSupervised(ctx, config, access.Policy{}, func(error) {})
+	require.ErrorIs(t, err, context.DeadlineExceeded, description)
 }
 
 func replaceDirectory(directory, source string) error {

@@ -79,7 +79,7 @@ func hasMissedAnnouncement(ctx context.Context, server *etcdserver.EtcdServer) b
 // prepareStart waits until this member may start, and returns the settings for that.
 func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	// The bound address proves that the previous process on this disk has ended.
-	inspect := sync.OnceValue(func() diskState { return inspectDisk(s.DataDirectory) })
+	inspect := sync.OnceValue(func() diskState { return s.supervisor.inspectDisk(s.DataDirectory) })
 	stopServing, err := s.serveDiskState(inspect)
 	if err != nil {
 		return nil, err
@@ -103,12 +103,12 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		peers := s.supervisor.discountOtherLineages(s.Name, s.probePeers(ctx, disk))
 		next, reason := chooseAction(s.Name, peers)
 		if donorURLs := listDonorURLs(peers); next != actionJoin && donorURLs != nil && !s.supervisor.isFenced() && time.Now().After(nextRecovery) {
-			if recoveryError = s.recoverDisk(ctx, donorURLs, disk.raftTerm); recoveryError == nil {
+			if recoveryError = s.recoverDisk(ctx, peers, donorURLs, disk.raftTerm); recoveryError == nil {
 				stopServing() // The peers must not rank the discarded disk.
 				if err := installCopy(s.DataDirectory); err != nil {
 					return nil, err
 				}
-				return &settings, s.supervisor.recordJoin(peers[s.Name])
+				return &settings, s.supervisor.recordJoin(s.Name, peers)
 			}
 			if err := removeCopy(s.DataDirectory); err != nil || errors.Is(recoveryError, errJoinRefused) {
 				return nil, errors.Join(recoveryError, err)
@@ -130,14 +130,13 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
-			own := peers[s.Name]
-			peers = discountForeignMembers(peers)
 			settings.InitialCluster, err = s.addLearner(ctx, peers, func() error {
 				err := s.discardDiskForJoin(peers)
-				if disk = inspectDisk(s.DataDirectory); err != nil {
-					return err
+				if err == nil {
+					err = s.supervisor.recordJoin(s.Name, peers)
 				}
-				return s.supervisor.recordJoin(own)
+				disk = s.supervisor.inspectDisk(s.DataDirectory)
+				return err
 			})
 			if err == nil {
 				slog.Info("joining the config store as a learner")
@@ -153,6 +152,9 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			}
 			settings.InitialCluster, reason = s.settings.InitialCluster, err.Error()
 		case actionWait:
+			if errors.Is(recoveryError, errNoWitness) && listDonorURLs(peers) != nil {
+				reason = "half of the members run, and have no quorum"
+			}
 		}
 		if time.Since(loggedAt) >= waitLogInterval {
 			slog.Warn("the etcd member is waiting", "reason", reason, "recovery_error", recoveryError)

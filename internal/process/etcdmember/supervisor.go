@@ -121,7 +121,7 @@ func (v *supervisor) runMember(ctx context.Context, isVoter task.Signal, stopReq
 	case step = <-v.steps:
 	case err = <-failures:
 		if errors.Is(err, errMemberStopped) {
-			slog.Warn("the etcd member has stopped, as after a promotion without it, and starts again")
+			slog.Warn("the etcd member has stopped, as after a promotion without it, a restore, or damage, and starts again")
 			step = func() error { return nil }
 		}
 	}
@@ -156,18 +156,20 @@ func (v *supervisor) recordVoter(ctx context.Context) error {
 	if v.isPromoted = false; err != nil {
 		return err
 	}
-	return v.saveRecord(promotionRecord{Promotions: v.record.Promotions})
+	return v.saveRecord(promotionRecord{Promotions: v.record.Promotions, ClusterID: uint64(server.Cluster().ID()), MemberID: uint64(server.MemberID())})
 }
 
-// saveRecord requires the mutex.
+// saveRecord requires the mutex. It fails only for a change of the fence or the promotions, so that a full disk stops no member.
 func (v *supervisor) saveRecord(record promotionRecord) error {
-	if record.Fence == v.record.Fence && slices.Equal(record.Promotions, v.record.Promotions) {
-		return nil
-	}
-	if err := writePromotionRecord(v.config.DataDirectory, record); err != nil {
+	saved, err := writePromotionRecord(v.config.DataDirectory, record)
+	switch {
+	case err == nil:
+		v.record = saved
+	case record.Fence != v.record.Fence || !slices.Equal(record.Promotions, v.record.Promotions):
 		return fmt.Errorf("store the promotions of the etcd member: %w", err)
+	default:
+		slog.Warn("cannot store the ID of the etcd member", "error", err)
 	}
-	v.record = record
 	return nil
 }
 
@@ -195,7 +197,7 @@ func (v *supervisor) fence(request *pb.PromotionRequest) error {
 	defer v.mutex.Unlock()
 	slog.Warn("the etcd member has stopped voting for a promotion")
 	v.isPromoted, v.acceptedPromotion, v.storedReport = false, 0, readStoredReport(v.config.DataDirectory)
-	return v.saveRecord(promotionRecord{Promotions: v.record.Promotions, Fence: request.Promotion})
+	return v.saveRecord(promotionRecord{Promotions: v.record.Promotions, Fence: request.Promotion, ClusterID: v.record.ClusterID})
 }
 
 // promote is the second step, on the survivor with the newest log.

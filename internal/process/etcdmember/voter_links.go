@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -25,6 +27,7 @@ type voterLinks struct {
 	// server is set before run.
 	server    *etcdserver.EtcdServer
 	clientTLS *tls.Config
+	meter     *diskMeter
 	isStopped atomic.Bool
 
 	mutex      sync.Mutex
@@ -91,9 +94,9 @@ func (v *voterLinks) openLink(id types.ID) (*voterLink, error) {
 }
 
 // fetchSuspect returns the leader that a voter suspects, or zero.
-func (v *voterLinks) fetchSuspect(ctx context.Context, link *voterLink) (types.ID, error) {
+func (v *voterLinks) fetchSuspect(ctx context.Context, link *voterLink, options ...grpc.CallOption) (types.ID, error) {
 	startTime := time.Now()
-	suspect, err := fetchValue(ctx, link.client.ActiveConnection(), getSuspectMethod)
+	suspect, err := fetchValue(ctx, link.client.ActiveConnection(), getSuspectMethod, options...)
 	if err != nil {
 		return 0, err
 	}
@@ -119,28 +122,35 @@ func (v *voterLinks) isAgreeing(ctx context.Context, id, leader types.ID) bool {
 	return err == nil && status.Leader == 0
 }
 
-// reachMajority reports whether this member has a leader, which may have just failed, and a majority of the voters answers it.
+// reachMajority reports whether this member has a leader, which may have just failed, and a majority of the voters answers it
+// with a disk that does not hang.
 func (v *voterLinks) reachMajority(ctx context.Context) bool {
 	if v.isStopped.Load() || v.server.Leader() == 0 {
 		return false
 	}
 	others := listSurvivors(v.server, v.server.MemberID())
-	answers := task.StartCalls(task.System, len(others), func(index int) error { return v.ping(ctx, others[index]) })
-	missingCount := cluster.Majority(len(others)+1) - 1
+	answers := task.StartCalls(task.System, len(others), func(index int) bool {
+		var header metadata.MD
+		return v.ping(ctx, others[index], grpc.Header(&header)) == nil && len(header.Get(hungDiskHeader)) == 0
+	})
+	missingCount := cluster.Majority(len(others) + 1)
+	if !v.meter.isHung() {
+		missingCount--
+	}
 	for remainingCount := len(others); missingCount > 0 && remainingCount > 0; remainingCount-- {
-		if _, err := answers.Next(); err == nil {
+		if _, canCommit := answers.Next(); canCommit {
 			missingCount--
 		}
 	}
 	return missingCount == 0
 }
 
-func (v *voterLinks) ping(ctx context.Context, id types.ID) error {
+func (v *voterLinks) ping(ctx context.Context, id types.ID, options ...grpc.CallOption) error {
 	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
 	defer cancel()
 	link, err := v.openLink(id)
 	if err == nil {
-		_, err = v.fetchSuspect(ctx, link)
+		_, err = v.fetchSuspect(ctx, link, options...)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ every record and every comparison of values. etcd's own check at the start compa
 The sum omits the writes of the last 2 s. Each of those values must instead occur in a put of the log, which has checksums. That check is skipped unless the log
 has every entry from the sum up to the database's last one, because a false alarm could discard the newest disk.
 
-**Limits.** The last 2 s are unchecked if etcd took or received a snapshot in them. Damage that the running member has already read back from its disk enters the next sum, and goes unnoticed.
+**Limits.** The last 2 s are unchecked if etcd took or received a snapshot in them. Damage that the running member reads back is [a separate bug](running-member-keeps-corrupt-value.md).
 A key that was once lost in a test is a separate matter, whose probable cause is in [coordinator-rejoin.md](../../decisions/coordinator-rejoin.md).
 An attempt to lose it again failed: with four clusters on three processors, `TestCommittedWriteSurvivesRestartOfAllCoordinatorsWithOneDiskFault` passed 11 of 11 runs.
 
