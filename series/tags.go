@@ -3,21 +3,24 @@ package series
 import (
 	"cmp"
 	"maps"
+	"slices"
 )
 
-// ApplyTagChanges returns tags with the values of changes, of which an empty one
-// removes its tag. It modifies neither argument.
-func ApplyTagChanges(tags, changes map[string]string) map[string]string {
-	if len(changes) == 0 {
+// ApplyTagChanges returns tags with the values of each of changeSets in turn, of which an empty one
+// removes its tag. It modifies no argument, and needs no memory for a removal.
+func ApplyTagChanges(tags map[string]string, changeSets ...map[string]string) map[string]string {
+	if !slices.ContainsFunc(changeSets, func(changes map[string]string) bool { return len(changes) > 0 }) {
 		return tags
 	}
-	updated := make(map[string]string, len(tags)+min(len(changes), MaxTagCount))
+	updated := make(map[string]string, len(tags))
 	maps.Copy(updated, tags)
-	for key, value := range changes {
-		if value == "" {
-			delete(updated, key)
-		} else {
-			updated[key] = value
+	for _, changes := range changeSets {
+		for key, value := range changes {
+			if value == "" {
+				delete(updated, key)
+			} else {
+				updated[key] = value
+			}
 		}
 	}
 	if len(updated) == 0 {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -107,4 +108,34 @@ func TestCheckOfTagsReadsAPendingSliceOnce(t *testing.T) {
 		require.Equal(t, []*series.Stream{nil, {ID: testStream.ID, Name: testStream.Name, Tags: series.ApplyTagChanges(testStream.Tags, tags)}, nil}, streams)
 		require.EqualValues(t, 1, readCount.Load())
 	})
+}
+
+func TestCheckOfManyUpdatesReadsTheirStreamOnce(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		const updateCount = 100
+		var readCount atomic.Int64
+		f.node.trees = openCounter{f.node.trees, &readCount}
+		p, request := f.connectProducer(1, 1), new(pb.WriteRequest)
+		p.writePoint(1)
+		for index := range uint64(updateCount) {
+			update := pb.NewStream(series.Stream{ID: testStream.ID, Name: testStream.Name, Tags: map[string]string{"key": strconv.FormatUint(index, 10)}})
+			request.Layouts = append(request.Layouts, &pb.Layout{Id: 2 + index, Columns: []*pb.Column{{Stream: update, Epoch: 1}}})
+			request.Mutations = append(request.Mutations, &pb.Mutation{Layout: 2 + index, Kind: pb.Mutation_KIND_UPDATE_TAGS})
+		}
+		p.input <- request
+		synctest.Wait()
+		require.Equal(t, 1+updateCount, p.getDurableCount())
+		require.EqualValues(t, 1, readCount.Load())
+	})
+}
+
+// openCounter counts the calls of OpenStream.
+type openCounter struct {
+	TreeStore
+	count *atomic.Int64
+}
+
+func (c openCounter) OpenStream(ctx context.Context, state tree.RangeState, id series.StreamID) (*tree.Reader, error) {
+	c.count.Add(1)
+	return c.TreeStore.OpenStream(ctx, state, id)
 }

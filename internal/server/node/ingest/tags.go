@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -31,6 +32,9 @@ func (s *session) admitTagUpdates(ctx context.Context) error {
 	for ; count < len(s.pending) && s.pending[count].needsTagCheck() && len(ids) < maxCheckedStreams; count++ {
 		ids = append(ids, s.pending[count].layout.ids...)
 	}
+	// The read of a stream applies all of its unflushed updates, so it must not be repeated for each further one.
+	slices.SortFunc(ids, func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) })
+	ids = slices.Compact(ids)
 	s.sequencer.beginTagCheck(s.source, ids)
 	defer s.sequencer.endTagCheck(s.source)
 	if err := s.checkTagUpdates(ctx, s.pending[:count], ids); err != nil {

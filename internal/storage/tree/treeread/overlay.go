@@ -1,7 +1,6 @@
 package treeread
 
 import (
-	"maps"
 	"slices"
 	"sort"
 
@@ -53,14 +52,7 @@ func (c identityChange) ApplyToMetadata(id series.StreamID, stored *series.Strea
 	case c.Stream != nil:
 		stream.Name, stream.Tags = c.Stream.Name, c.Stream.Tags
 	}
-	if len(c.TagChanges) > 0 {
-		// ApplyTagChanges copies the tags, so a call for each delta would take quadratic time.
-		merged := map[string]string{}
-		for _, changes := range c.TagChanges {
-			maps.Copy(merged, changes)
-		}
-		stream.Tags = series.ApplyTagChanges(stream.Tags, merged)
-	}
+	stream.Tags = series.ApplyTagChanges(stream.Tags, c.TagChanges...)
 	return stream, exists || c.CreatesStream
 }
 
