@@ -1,8 +1,12 @@
 package rules
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,6 +23,19 @@ type alarmState struct {
 	// ViolationStart is the start of the uninterrupted violation that includes SampleTime, or 0.
 	ViolationStart int64 `json:"violation_start,omitempty"`
 	IsRaised       bool  `json:"is_raised,omitempty"`
+	// Condition is a hash of what the violation refers to. Release 0.5.0 stored none.
+	Condition uint64 `json:"condition,omitempty"`
+}
+
+// applyCondition ends a violation of another expression or threshold than that of alarm.
+func (s alarmState) applyCondition(alarm *instance) alarmState {
+	threshold := cmp.Or(alarm.rule.Below, alarm.rule.Above)
+	condition := xxhash.Sum64(fmt.Appendln(nil, alarm.fingerprint, alarm.rule.Below != nil, *threshold))
+	if s.Condition != 0 && s.Condition != condition {
+		s.ViolationStart = 0
+	}
+	s.Condition = condition
+	return s
 }
 
 // transition is the sample at which an alarm is raised or cleared.

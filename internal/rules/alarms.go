@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
@@ -50,18 +49,18 @@ type alarmProgress struct {
 	changed           intervalSet
 	flagged           *flaggedTimes
 	isRunning         bool
+	// reordering is the last one of the derived inputs.
+	reordering reordering
 }
 
 func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
-	writer := e.connection.NewWriter(client.WriterOptions{})
-	defer writer.Close()
 	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances, e.needsPlan), outboxes: map[*Rule][]*outbox{}}
 	r.staleLog.Interval = staleAge
-	outboxes, err := e.openOutboxes(writer, r.outboxes)
-	if err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
+	outboxes, err := e.openOutboxes(ctx, r.outboxes)
+	if err != nil {
+		return cmp.Or(group.Wait(), err)
+	}
 	for _, started := range outboxes {
 		group.Go(func() error { return started.deliverEvents(ctx, e.state, e.logger) })
 	}
@@ -123,7 +122,7 @@ func (r *alarmRunner) loadStates(ctx context.Context) error {
 		if err := r.state.loadRecord(alarm.output.ID.String(), &progress.savedState); err != nil {
 			return err
 		}
-		if progress.state = progress.savedState; progress.state.SampleTime == 0 {
+		if progress.state = progress.savedState.applyCondition(alarm); progress.state.SampleTime == 0 {
 			progress.state.SampleTime = now
 			newIndexes, newIDs = append(newIndexes, index), append(newIDs, alarm.output.ID)
 		}
@@ -190,25 +189,49 @@ func (r *alarmRunner) takeJobs() (jobs []job) {
 	now := time.Now()
 	for index := range r.progress {
 		if r.feed.isOutdated[index] { // The next plan continues after its last sample.
+			r.hasOutdatedAlarm.Store(true)
 			continue
 		}
-		if interval, exists := r.progress[index].takeInterval(now); exists {
-			jobs = append(jobs, r.feed.newJob(index, interval))
+		progress, completeEnd := &r.progress[index], series.EndOfTime
+		if upstreamIDs := r.instances[index].upstreamIDs; len(upstreamIDs) > 0 && !progress.isRunning {
+			completeEnd = progress.followUpstream(r.derived.Load().describeOutputs(upstreamIDs, progress.getRelevantStart(now)))
+		}
+		if interval, exists := progress.takeInterval(now, completeEnd); exists {
+			taken := r.feed.newJob(index, interval)
+			if max(interval.Start, progress.state.SampleTime+1) < progress.reordering.end {
+				taken.points = nil
+			}
+			jobs = append(jobs, taken)
 		}
 	}
 	return jobs
 }
 
-// takeInterval returns the earliest changed interval that follows the last sample.
-func (progress *alarmProgress) takeInterval(now time.Time) (_ series.Interval, exists bool) {
+// followUpstream returns the time from which a derived input can lack points. The subscription can have delivered
+// later points and not yet those of a reordering, so those need a query.
+func (progress *alarmProgress) followUpstream(pendingStart int64, last reordering) (completeEnd int64) {
+	if last.number > progress.reordering.number {
+		progress.reordering = last
+		progress.changed.add(series.Interval{Start: progress.state.SampleTime + 1, End: last.end})
+	}
+	return pendingStart
+}
+
+func (progress *alarmProgress) getRelevantStart(now time.Time) int64 {
+	return max(progress.state.SampleTime+1, now.Add(-maxClockOffset).UnixNano())
+}
+
+// takeInterval returns the earliest changed interval that follows the last sample, and precedes completeEnd.
+func (progress *alarmProgress) takeInterval(now time.Time, completeEnd int64) (_ series.Interval, exists bool) {
 	if len(progress.changed) == 0 || progress.isRunning {
 		return series.Interval{}, false
 	}
 	dueEnd := now.Add(maxSampleLead).UnixNano()
 	if progress.state.SampleTime > dueEnd+int64(maxSampleLead) { // The clock has stepped back.
-		progress.state = alarmState{SampleTime: now.Add(-lookback).UnixNano(), IsRaised: progress.state.IsRaised}
+		progress.state = alarmState{SampleTime: now.Add(-lookback).UnixNano(), IsRaised: progress.state.IsRaised, Condition: progress.state.Condition}
 	}
-	relevant := series.Interval{Start: max(progress.state.SampleTime+1, now.Add(-maxClockOffset).UnixNano()), End: now.Add(maxClockOffset).UnixNano()}
+	dueEnd = min(dueEnd, completeEnd)
+	relevant := series.Interval{Start: progress.getRelevantStart(now), End: now.Add(maxClockOffset).UnixNano()}
 	for len(progress.changed) > 0 {
 		first := intersectIntervals(progress.changed[0], relevant)
 		if first.Start >= first.End {

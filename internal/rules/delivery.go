@@ -23,6 +23,8 @@ import (
 const (
 	storeQueuePrefix   = "store/"
 	webhookQueuePrefix = "webhook/"
+	// A queue with refusedSuffix has the events of a rule whose streams the cluster refuses, so that they delay no others.
+	refusedSuffix      = "/refused"
 	maxDeliveredEvents = 1000
 	webhookTimeout     = 10 * time.Second
 	minRetryDelay      = 100 * time.Millisecond
@@ -54,25 +56,39 @@ const (
 
 // outbox delivers the events of one durable queue in order, and at least once.
 type outbox struct {
-	queue     string
-	deliver   func(context.Context, []event) error
-	hasEvents task.Signal
+	queue string
+	// deliver returns the events that must move to refusedOutbox.
+	deliver       func(context.Context, []event) (refused []event, _ error)
+	hasEvents     task.Signal
+	refusedOutbox *outbox
 }
 
 // openOutboxes returns those of the rules, which it adds to byRule, and those of former rules that still have events.
-// A rule has one for the streams of its alarms, and one for its webhook, so that neither waits for the other.
-func (e *Engine) openOutboxes(writer *client.Writer, byRule map[*Rule][]*outbox) (outboxes []*outbox, _ error) {
+// A rule has one for the streams of its alarms, and one for its webhook, so that neither waits for the other. They work until ctx ends.
+func (e *Engine) openOutboxes(ctx context.Context, byRule map[*Rule][]*outbox) (outboxes []*outbox, _ error) {
 	formerQueues, err := e.state.countEvents()
 	if err != nil {
 		return nil, err
 	}
-	openOutbox := func(queue string) *outbox {
-		delete(formerQueues, queue)
-		opened := &outbox{queue, func(ctx context.Context, events []event) error { return storeEvents(ctx, e.connection, writer, events) }, task.NewSignal()}
-		if address := e.state.webhooks[queue]; address != "" {
-			opened.deliver = func(ctx context.Context, events []event) error { return postEvents(ctx, address, events) }
+	byQueue := map[string]*outbox{}
+	var openOutbox func(queue string) *outbox
+	openOutbox = func(queue string) *outbox {
+		if byQueue[queue] != nil {
+			return byQueue[queue]
 		}
-		outboxes = append(outboxes, opened)
+		delete(formerQueues, queue)
+		opened := &outbox{queue: queue, hasEvents: task.NewSignal()}
+		outboxes, byQueue[queue] = append(outboxes, opened), opened
+		if address := e.state.webhooks[queue]; address != "" {
+			opened.deliver = func(ctx context.Context, events []event) ([]event, error) {
+				return nil, postEvents(ctx, address, events)
+			}
+		} else {
+			writer := e.connection.NewWriter(client.WriterOptions{}) // A refusal fails the other pending writes of its Writer.
+			context.AfterFunc(ctx, writer.Close)
+			opened.deliver = func(ctx context.Context, events []event) ([]event, error) { return e.storeEvents(ctx, writer, events) }
+			opened.refusedOutbox = openOutbox(strings.TrimSuffix(queue, refusedSuffix) + refusedSuffix)
+		}
 		return opened
 	}
 	for index := range e.rules {
@@ -97,11 +113,11 @@ func (e *Engine) openOutboxes(writer *client.Writer, byRule map[*Rule][]*outbox)
 	return outboxes, nil
 }
 
-// deliverEvents runs until ctx ends, or until the state fails.
+// deliverEvents runs until ctx ends, or until the state fails. Each failure halves the next request, because a receiver can limit its size.
 func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.Logger) error {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
-	for delay := minRetryDelay; ctx.Err() == nil; {
-		events, err := state.peekEvents(o.queue, maxDeliveredEvents)
+	for delay, limit := minRetryDelay, maxDeliveredEvents; ctx.Err() == nil; {
+		events, err := state.peekEvents(o.queue, limit)
 		if err != nil {
 			return err
 		}
@@ -109,24 +125,52 @@ func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.L
 			task.System.Wait(ctx, o.hasEvents)
 			continue
 		}
-		if err := o.deliver(ctx, events); err != nil {
+		refused, err := o.deliver(ctx, events)
+		if err != nil {
 			if task.System.Sleep(ctx, delay) {
 				failureLog.Do(func() {
 					logger.Error("alarms wait for a retry", "queue", o.queue, "oldest", events[0].Time, "error", err)
 				})
 			}
-			delay = min(2*delay, maxRetryDelay)
+			delay, limit = min(2*delay, maxRetryDelay), max(1, len(events)/2)
 			continue
+		}
+		if len(refused) > 0 {
+			if err := state.save(nil, map[string][]event{o.refusedOutbox.queue: refused}); err != nil {
+				return err
+			}
+			o.refusedOutbox.hasEvents.Notify()
 		}
 		if err := state.removeEvents(o.queue, len(events)); err != nil {
 			return err
 		}
-		delay = minRetryDelay
+		if delay, limit = minRetryDelay, min(2*limit, maxDeliveredEvents); len(refused) > 0 && o.refusedOutbox == o {
+			task.System.Sleep(ctx, maxRetryDelay)
+		}
 	}
 	return nil
 }
 
-func storeEvents(ctx context.Context, connection *client.Client, writer *client.Writer, events []event) error {
+// storeEvents repeats a refused write for each stream alone.
+func (e *Engine) storeEvents(ctx context.Context, writer *client.Writer, events []event) (refused []event, _ error) {
+	err := writeEvents(ctx, e.connection, writer, events)
+	if err == nil || ctx.Err() != nil || series.AsError(err).Retryable() {
+		return nil, err
+	}
+	byStream := map[string][]event{}
+	for _, stored := range events {
+		byStream[stored.Stream] = append(byStream[stored.Stream], stored)
+	}
+	for name, ofStream := range byStream {
+		if err := writeEvents(ctx, e.connection, writer, ofStream); err != nil {
+			e.reportFailure(ctx, "the cluster refuses the stream of an alarm, whose changes wait for a retry", fmt.Errorf("stream %q: %w", name, err))
+			refused = append(refused, ofStream...)
+		}
+	}
+	return refused, nil
+}
+
+func writeEvents(ctx context.Context, connection *client.Client, writer *client.Writer, events []event) error {
 	var runs []client.Run
 	for _, stored := range events {
 		run := client.Run{Stream: connection.ResolveName(stored.Stream), Points: series.Points{Times: []int64{stored.Time.UnixNano()}, Values: []float64{0}}}
@@ -142,13 +186,13 @@ func storeEvents(ctx context.Context, connection *client.Client, writer *client.
 	return ack.Wait(ctx)
 }
 
-// postEvents returns errors without address, which can contain a secret.
-func postEvents(ctx context.Context, address string, events []event) error {
+// postEvents returns errors without address, which can contain a secret. It removes the tags of a single event that is too large.
+func postEvents(parentContext context.Context, address string, events []event) error {
 	body, err := json.Marshal(map[string][]event{"alarms": events})
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(parentContext)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
@@ -164,6 +208,10 @@ func postEvents(ctx context.Context, address string, events []event) error {
 	defer response.Body.Close()
 	defer time.AfterFunc(minRetryDelay, cancel).Stop() // The status suffices, so the next events do not wait for the body.
 	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // This only lets the next request use the connection.
+	if response.StatusCode == http.StatusRequestEntityTooLarge && len(events) == 1 && len(events[0].Tags) > 0 {
+		events[0].Tags = map[string]string{}
+		return postEvents(parentContext, address, events)
+	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the webhook has answered with status %d, expected 2xx", response.StatusCode)
 	}

@@ -38,6 +38,8 @@ type derivedRunner struct {
 	progress []derivedProgress
 	feed     *feed
 	cursor   string
+	// outputIndexes has the index of the instance of each output.
+	outputIndexes map[series.StreamID]int
 	// nextBacklogIndex gives the instances turns.
 	nextBacklogIndex int
 }
@@ -46,6 +48,10 @@ type derivedRunner struct {
 type derivedProgress struct {
 	// A lane takes the newest part of changed, and moves the rest to backlog. deferred moves there after statusTimeout.
 	changed, backlog, deferred intervalSet
+	// failed is the part of deferred whose jobs have failed.
+	failed intervalSet
+	// reordering describes the writes before outputEnd.
+	reordering reordering
 	// liveJob and backlogJob are empty unless that job is running.
 	liveJob, backlogJob series.Interval
 	// overlapped covers the live jobs that have run during the backlog job. The order of their writes is unknown.
@@ -128,6 +134,7 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 
 func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.Subscription) error {
 	r.logger.Info("computing derived streams", "count", len(r.instances))
+	defer r.publishProgress()()
 	ctx, fail := context.WithCancelCause(ctx)
 	nodeLanes := newLanes(r.connection, func(jobs []job) { r.runLiveBatch(ctx, jobs) })
 	var group sync.WaitGroup
@@ -203,7 +210,7 @@ func (r *derivedRunner) resumeDeferred() {
 	defer r.mutex.Unlock()
 	for index := range r.progress {
 		r.progress[index].backlog.add(r.progress[index].deferred...)
-		r.progress[index].deferred = nil
+		r.progress[index].deferred, r.progress[index].failed = nil, nil
 	}
 }
 
@@ -236,6 +243,9 @@ func (progress *derivedProgress) startLiveJob() (exists bool) {
 	}
 	if progress.changed = progress.changed[:0]; progress.backlogJob != (series.Interval{}) {
 		progress.overlapped.add(progress.liveJob)
+	} else if exists { // What is deferred from now on can be missing from the read of this job.
+		progress.deferred.remove(progress.liveJob)
+		progress.failed.remove(progress.liveJob)
 	}
 	return exists
 }
@@ -251,9 +261,7 @@ func (r *derivedRunner) runLiveBatch(ctx context.Context, jobs []job) {
 			defer r.mutex.Unlock()
 			for offset, ended := range group {
 				progress := &r.progress[ended.index]
-				if progress.liveJob = (series.Interval{}); progress.backlogJob == (series.Interval{}) {
-					progress.deferred.remove(ended.interval)
-				}
+				progress.liveJob = series.Interval{}
 				progress.deferred.add(unfinished[offset])
 			}
 		})
@@ -285,13 +293,15 @@ func (r *derivedRunner) takeBacklogJobs() (jobs []job) {
 		index := r.nextBacklogIndex
 		progress := &r.progress[index]
 		if last := len(progress.backlog) - 1; last >= 0 && progress.backlogJob == (series.Interval{}) {
-			if cost += estimateCost(len(r.instances[index].readIDs), progress.backlog[last]); measureInterval(progress.backlog[last]) > uint64(maxBatchedSpan) {
+			taken := selectUrgentPart(progress.backlog[last], time.Now())
+			if cost += estimateCost(len(r.instances[index].readIDs), taken); measureInterval(taken) > uint64(maxBatchedSpan) {
 				if len(jobs) > 0 {
 					break
 				}
 				cost = maxQueryCost
 			}
-			progress.backlogJob, progress.backlog = progress.backlog[last], progress.backlog[:last]
+			progress.backlogJob = taken
+			progress.backlog.remove(taken)
 			progress.overlapped.add(progress.liveJob)
 			jobs = append(jobs, job{index: index, instance: r.instances[index], interval: progress.backlogJob})
 		}
@@ -321,6 +331,7 @@ func (r *derivedRunner) finishBacklogJobs(ctx context.Context, jobs []job, readE
 func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readError error) (finish func() []series.Interval) {
 	unfinished, deletions, failures := make([]series.Interval, len(jobs)), make([]*client.Ack, len(jobs)), make([]error, len(jobs))
 	var runs []client.Run
+	reordered := make([]series.Interval, len(jobs))
 	differences := make([]difference, len(jobs))
 	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
 		current, found := &jobs[offset], &differences[offset]
@@ -339,7 +350,7 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 		if len(written.Times) > 0 {
 			runs = append(runs, client.Run{Stream: current.instance.output, Points: written})
 			r.mutex.Lock()
-			r.progress[current.index].outputEnd = max(r.progress[current.index].outputEnd, written.Times[len(written.Times)-1]+1)
+			reordered[offset] = r.recordWrite(current.index, written.Times)
 			r.mutex.Unlock()
 		}
 		current.points = nil
@@ -356,10 +367,12 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 			if deletion != nil {
 				failures[offset] = deletion.Wait(ctx)
 			}
-			if err := cmp.Or(groupError, failures[offset]); err != nil {
+			err := cmp.Or(groupError, failures[offset])
+			if err != nil {
 				r.reportFailure(ctx, "a derived stream waits for a retry", err)
 				unfinished[offset] = jobs[offset].interval
 			}
+			r.recordOutcome(jobs[offset], reordered[offset], err != nil)
 		}
 		return unfinished
 	}

@@ -18,6 +18,8 @@ const (
 	maxTailSpan = maxJobSpan + keptSpan
 )
 
+const maxOwnWrites = 256
+
 // feed turns the changes of a subscription into the intervals that instances must evaluate. It keeps
 // the newest points, so that live data needs no query. It is not safe for concurrent use.
 type feed struct {
@@ -43,6 +45,25 @@ type tail struct {
 	writer  int
 	// outdated has the instances that assume that the stream does not exist.
 	outdated []int
+	// ownWrites has the extents of the writes of writer that the subscription has not yet reported.
+	ownWrites []series.Interval
+}
+
+// expectWrite can forget an earlier write, which then only costs a comparison.
+func (t *tail) expectWrite(extent series.Interval) {
+	t.ownWrites = append(t.ownWrites[max(0, len(t.ownWrites)-maxOwnWrites):], extent)
+}
+
+// takeOwnWrite reports whether all of times are within ownWrites, and forgets those whose last point is among them.
+func (t *tail) takeOwnWrite(times []int64) (isOwn bool) {
+	isOwn = true
+	for _, pointTime := range times {
+		index := slices.IndexFunc(t.ownWrites, func(extent series.Interval) bool { return extent.Start <= pointTime && pointTime < extent.End })
+		if isOwn = isOwn && index >= 0; index >= 0 && t.ownWrites[index].End == pointTime+1 {
+			t.ownWrites = slices.Delete(t.ownWrites, index, index+1)
+		}
+	}
+	return isOwn
 }
 
 func newFeed(instances []*instance, needsPlan task.Signal) *feed {
@@ -103,7 +124,7 @@ func (f *feed) markOutdated(written *tail) {
 }
 
 // applyChanges calls mark for each instance whose result changes can affect, with the times of that result.
-// The writes of an instance's own output affect nothing, but a deletion in it must be repaired.
+// An instance's own writes affect nothing, but any other change of its output must be repaired, such as an undo.
 func (f *feed) applyChanges(changes []series.Change, mark func(index int, interval series.Interval)) {
 	var intervals intervalSet
 	for offset := range changes {
@@ -129,6 +150,9 @@ func (f *feed) applyChanges(changes []series.Change, mark func(index int, interv
 				markInstance(changed.writer)
 			} else if f.markOutdated(changed); len(changed.readers) > 0 {
 				changed.addPoints(change, column)
+			}
+			if change.Kind == series.PointsWritten && changed.writer >= 0 && !changed.takeOwnWrite(change.Times) {
+				markInstance(changed.writer)
 			}
 			for _, index := range changed.readers {
 				markInstance(index)

@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
@@ -15,11 +16,19 @@ type instance struct {
 	output     series.Stream
 	// referencedIDs has each stream that a name in expression can mean.
 	referencedIDs []series.StreamID
+	// problem, unless nil, is why the output cannot be written.
+	problem error
 
 	// The other fields are set if the expression has compiled.
 	quantity *quantity.Quantity
 	// inputIDs has the streams of the expression. statusIDs has their status streams, and those of the inputs of a derived input.
 	inputIDs, statusIDs []series.StreamID
+	// statusTolerances has the most by which the time of a result can differ from that of its word in each status stream.
+	// upstreamTolerance is the highest of those that belong to a derived input.
+	statusTolerances  map[series.StreamID]time.Duration
+	upstreamTolerance time.Duration
+	// upstreamIDs has the derived streams of the plan that the result depends on.
+	upstreamIDs []series.StreamID
 	// readIDs has the streams that an evaluation needs: those, and the output of a derived stream.
 	readIDs []series.StreamID
 	// absentStatusIDs has the usual status stream of each input of an alarm, if it does not exist yet.
@@ -32,7 +41,7 @@ type instance struct {
 
 // addMargins returns the times of the samples that can affect the result in interval, or the reverse.
 func (i *instance) addMargins(interval series.Interval) series.Interval {
-	return widenInterval(interval, 3*i.rule.tolerance)
+	return widenInterval(interval, 3*max(i.rule.tolerance, i.upstreamTolerance))
 }
 
 func (j *job) getPoints(id series.StreamID, interval series.Interval) series.Points {
@@ -75,9 +84,12 @@ func (j *job) checkStatusWords(times []int64, formerFlags flaggedTimes) []bool {
 	for _, id := range i.statusIDs {
 		words, next := j.getPoints(id, i.addMargins(j.interval)), 0
 		for row, rowTime := range times {
-			paired := widenInterval(series.Interval{Start: rowTime, End: rowTime + 1}, i.rule.tolerance)
+			paired := widenInterval(series.Interval{Start: rowTime, End: rowTime + 1}, i.statusTolerances[id])
 			for next < len(words.Times) && words.Times[next] < paired.Start {
 				next++
+			}
+			for next+1 < len(words.Times) && words.Times[next+1] < paired.End && words.Times[next+1]-rowTime < rowTime-words.Times[next] {
+				next++ // The nearest word belongs to the sample.
 			}
 			isConfirmed[row] = isConfirmed[row] && next < len(words.Times) && words.Times[next] < paired.End &&
 				!isFlaggedWord(words.Values[next]) && !formerFlags.contains(words.Times[next])

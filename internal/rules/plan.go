@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
 )
+
+// unitTag has the unit of the expression, and so distinguishes it from one that an operator has given to a result without any.
+const unitTag = "rule_unit"
 
 var (
 	// phasorSuffixes complete a name that stands for a phasor.
@@ -76,7 +80,23 @@ func buildPlan(ctx context.Context, connection *client.Client, rules []Rule) (*p
 	// One call serves all instances, unless one has a problem. Then each needs its own, whose descriptions this call has mostly fetched.
 	hasStatuses := quantity.FindStatusStreams(ctx, p.catalog, quantities, false) == nil
 	err := p.filterInstances(ctx, func(ctx context.Context, planned *instance) error { return p.assignStatuses(ctx, planned, hasStatuses) })
+	p.assignUpstreamIDs()
 	return &p.plan, err
+}
+
+func (p *plan) assignUpstreamIDs() {
+	derived := map[series.StreamID]*instance{}
+	for _, planned := range p.instances {
+		for _, id := range planned.inputIDs {
+			if writer := derived[id]; writer != nil {
+				planned.upstreamIDs = append(append(planned.upstreamIDs, id), writer.upstreamIDs...)
+			}
+		}
+		slices.SortFunc(planned.upstreamIDs, func(first, second series.StreamID) int { return slices.Compare(first[:], second[:]) })
+		if planned.upstreamIDs = slices.Compact(planned.upstreamIDs); !planned.rule.isAlarm() {
+			derived[planned.output.ID] = planned
+		}
+	}
 }
 
 func (p *planner) addInstances(ctx context.Context, rule *Rule) error {
@@ -87,14 +107,21 @@ func (p *planner) addInstances(ctx context.Context, rule *Rule) error {
 	for _, stream := range selected {
 		name, expression, names := rule.expandTemplates(stream)
 		added := &instance{rule: rule, expression: expression, output: p.connection.ResolveName(name)}
-		if err := added.output.Validate(); err != nil {
-			return err
+		other := p.writers[added.output.ID]
+		if other != nil && other.rule == rule && other.expression == expression {
+			continue
 		}
-		if other := p.writers[added.output.ID]; other != nil {
-			if other.rule == rule && other.expression == expression {
-				continue
+		if added.problem = added.output.Validate(); other != nil {
+			added.problem = fmt.Errorf("stream %q would get both %s and, from rule %q, %s", name, expression, other.rule.Name, other.expression)
+			if other.rule.ForEach != nil {
+				other.problem = added.problem
 			}
-			return fmt.Errorf("stream %q would get both %s and, from rule %q, %s", name, expression, other.rule.Name, other.expression)
+		}
+		if added.problem != nil && rule.ForEach == nil { // A selected stream must not stop a rule for a fixed one.
+			if other == nil || other.rule.ForEach == nil {
+				return added.problem
+			}
+			added.problem = nil
 		}
 		for _, name := range names {
 			if id := new(series.StreamID); id.UnmarshalText([]byte(name)) == nil {
@@ -104,7 +131,9 @@ func (p *planner) addInstances(ctx context.Context, rule *Rule) error {
 				added.referencedIDs = append(added.referencedIDs, p.connection.ResolveName(name+suffix).ID)
 			}
 		}
-		p.instances, p.writers[added.output.ID] = append(p.instances, added), added
+		if p.instances = append(p.instances, added); added.problem == nil {
+			p.writers[added.output.ID] = added
+		}
 	}
 	return nil
 }
@@ -182,6 +211,9 @@ func (p *planner) filterInstances(ctx context.Context, step func(context.Context
 
 // compileExpression also adds the output to the catalog, so that later instances can read it before it exists.
 func (p *planner) compileExpression(ctx context.Context, planned *instance) (err error) {
+	if planned.problem != nil {
+		return series.Errorf(series.CodeInvalid, "%v", planned.problem)
+	}
 	if planned.quantity, err = quantity.Parse(ctx, p.catalog, planned.expression); err != nil {
 		return err
 	}
@@ -198,6 +230,9 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 		maps.DeleteFunc(tags, func(key, _ string) bool { return slices.Contains(relevantTags, key) || key == "rate" })
 		tags["kind"] = "alarm"
 	}
+	if delete(tags, unitTag); tags["unit"] != "" {
+		tags[unitTag] = tags["unit"]
+	}
 	tags[selection.RuleTag], tags["status_stream"] = planned.rule.Name, statusname.None
 	planned.output.Tags = tags
 	switch stored := p.catalog.streams[planned.output.ID]; {
@@ -205,11 +240,11 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 		p.catalog.streams[planned.output.ID] = &planned.output
 	case stored.Tags[selection.RuleTag] != planned.rule.Name:
 		return series.Errorf(series.CodeInvalid, "the stream exists without the tag %s=%s, so the rule does not overwrite it", selection.RuleTag, planned.rule.Name)
-	case stored.Tags["unit"] != tags["unit"] && tags["unit"] != "" || (stored.Tags["kind"] == "alarm") != (tags["kind"] == "alarm"):
+	case stored.Tags["unit"] != tags["unit"] && (tags["unit"] != "" || stored.Tags["unit"] == stored.Tags[unitTag]) || (stored.Tags["kind"] == "alarm") != (tags["kind"] == "alarm"):
 		return series.Errorf(series.CodeInvalid, "the stream has unit=%q and kind=%q, and the result has %q and %q; correct its tags, or delete it",
 			stored.Tags["unit"], stored.Tags["kind"], tags["unit"], tags["kind"])
-	case !planned.rule.isAlarm() && (stored.Tags["side"] != tags["side"] || stored.Tags["ratio"] != tags["ratio"]):
-		planned.tagUpdate = map[string]string{"side": tags["side"], "ratio": tags["ratio"]}
+	case !planned.rule.isAlarm() && (stored.Tags["side"] != tags["side"] || stored.Tags["ratio"] != tags["ratio"] || stored.Tags[unitTag] != tags[unitTag]):
+		planned.tagUpdate = map[string]string{"side": tags["side"], "ratio": tags["ratio"], unitTag: tags[unitTag]}
 		maps.Copy(stored.Tags, planned.tagUpdate)
 		maps.DeleteFunc(stored.Tags, func(_, value string) bool { return value == "" })
 	}
@@ -231,13 +266,16 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 			return series.Errorf(series.CodeInvalid, "its status stream %q is the output of a rule, which can form a cycle", status.Name)
 		}
 	}
-	planned.statusIDs = series.ListIDs(statuses)
+	planned.statusIDs, planned.statusTolerances = series.ListIDs(statuses), map[series.StreamID]time.Duration{}
+	for _, id := range planned.statusIDs {
+		planned.statusTolerances[id] = planned.rule.tolerance
+	}
 	digest := xxhash.New()
 	fmt.Fprintln(digest, planned.expression, planned.rule.tolerance, planned.rule.start)
 	for _, id := range planned.inputIDs {
 		// A derived stream can have filler until its status word arrives, and an alarm must not use that.
 		if writer := p.writers[id]; writer != nil && planned.rule.isAlarm() {
-			planned.statusIDs = p.appendUpstreamStatuses(planned.statusIDs, writer)
+			p.addUpstreamStatuses(planned, writer, planned.rule.tolerance)
 		}
 		input := p.catalog.streams[id]
 		statusID := p.connection.ResolveName(selection.GetDevicePrefix(*input) + "status").ID
@@ -254,26 +292,28 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 	for _, id := range slices.Concat(planned.readIDs, planned.absentStatusIDs) {
 		_, _ = digest.Write(id[:]) // It cannot fail.
 	}
+	if len(planned.absentStatusIDs) > 0 {
+		fmt.Fprintln(digest, len(planned.absentStatusIDs))
+	}
 	planned.fingerprint = digest.Sum64()
 	return nil
 }
 
-// appendUpstreamStatuses appends the status streams that a derived stream depends on, unless ids has them.
-func (p *planner) appendUpstreamStatuses(ids []series.StreamID, first *instance) []series.StreamID {
-	for queue, index := []*instance{first}, 0; index < len(queue); index++ {
-		if queue[index].rule.isAlarm() {
-			continue
+// addUpstreamStatuses gives alarm the status streams that the output of upstream depends on. tolerance is the sum of those of the rules in between.
+func (p *planner) addUpstreamStatuses(alarm, upstream *instance, tolerance time.Duration) {
+	if upstream.rule.isAlarm() {
+		return
+	}
+	tolerance += upstream.rule.tolerance
+	for _, id := range upstream.statusIDs {
+		if !slices.Contains(alarm.statusIDs, id) {
+			alarm.statusIDs = append(alarm.statusIDs, id)
 		}
-		for _, id := range queue[index].statusIDs {
-			if !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
-		}
-		for _, id := range queue[index].inputIDs {
-			if writer := p.writers[id]; writer != nil && !slices.Contains(queue, writer) {
-				queue = append(queue, writer)
-			}
+		alarm.statusTolerances[id], alarm.upstreamTolerance = max(alarm.statusTolerances[id], tolerance), max(alarm.upstreamTolerance, tolerance)
+	}
+	for _, id := range upstream.inputIDs {
+		if writer := p.writers[id]; writer != nil {
+			p.addUpstreamStatuses(alarm, writer, tolerance)
 		}
 	}
-	return ids
 }

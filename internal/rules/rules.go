@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,7 +40,13 @@ type Engine struct {
 	logger     *slog.Logger
 	firstPlan  *plan
 
-	needsPlan   task.Signal
+	needsPlan task.Signal
+	// hasOutdatedAlarm makes the next plan replace the current one, even if they are equivalent.
+	hasOutdatedAlarm atomic.Bool
+	// derived is nil unless a runner knows the pending intervals of the derived streams. reorderCount numbers their reorderings.
+	derived      atomic.Pointer[derivedRunner]
+	reorderCount atomic.Uint64
+
 	failureLogs sync.Map // From message to *rate.Sometimes.
 }
 
@@ -65,6 +72,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	for current := e.firstPlan; current != nil; {
 		e.logProblems(current)
 		problemGauge.Set(float64(len(current.problems)))
+		e.hasOutdatedAlarm.Store(false)
 		planContext, cancel := context.WithCancel(ctx)
 		var group sync.WaitGroup
 		for isAlarm, run := range map[bool]func(context.Context, []*instance) error{true: e.runAlarms, false: e.runDerivedStreams} {
@@ -94,7 +102,7 @@ func (e *Engine) waitForOtherPlan(ctx context.Context, current *plan) *plan {
 		switch {
 		case err != nil:
 			e.reportFailure(ctx, "cannot plan the rules again, so they continue with their previous streams", err)
-		case !next.isEquivalent(current):
+		case !next.isEquivalent(current) || e.hasOutdatedAlarm.Load():
 			return next
 		case len(next.problems) > 0:
 			e.logger.Error("a rule is not running for some streams", "problem_count", len(next.problems), "error", next.problems[0])

@@ -266,14 +266,14 @@ func TestAlarmWithWrongClock(t *testing.T) {
 	newProgress := func(lastSample, changed time.Time) *alarmProgress {
 		return &alarmProgress{state: alarmState{SampleTime: lastSample.UnixNano()}, changed: intervalSet{{Start: changed.UnixNano(), End: changed.UnixNano() + 1}}}
 	}
-	taken, _ := newProgress(now.Add(time.Hour), now).takeInterval(now)
+	taken, _ := newProgress(now.Add(time.Hour), now).takeInterval(now, series.EndOfTime)
 	assert.Equal(t, now.UnixNano()+1, taken.End, "after a step back of the clock")
 
 	taiTime := now.Add(37 * time.Second)
 	progress := newProgress(now, taiTime)
-	_, exists := progress.takeInterval(now)
+	_, exists := progress.takeInterval(now, series.EndOfTime)
 	assert.False(t, exists)
-	taken, _ = progress.takeInterval(taiTime)
+	taken, _ = progress.takeInterval(taiTime, series.EndOfTime)
 	assert.Equal(t, taiTime.UnixNano()+1, taken.End, "a sample that was ahead of the clock")
 }
 

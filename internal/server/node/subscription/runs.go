@@ -82,22 +82,27 @@ func (f *runFilter) addWrite(streams []*pb.Stream, run series.RunID, times []int
 			}
 			f.outcomes[history.writes] = outcome
 		}
-		if len(outcome.preferredTimes) == 0 || history.isCompleteFrom(outcome.preferredTimes[0]) {
+		if len(outcome.preferredTimes) == 0 || history.isCompleteFrom(outcome.preferredTimes[0]) && !f.mustKeepOrder(stream) {
 			preferredTimes[index] = outcome.preferredTimes
 		} else {
-			f.addUndecided(stream, outcome.preferredTimes)
+			f.addUndecided(stream, outcome.preferredTimes, history.writes == nil || outcome.preferredTimes[0] > history.writes.lastTime)
 		}
 		history.writes = outcome.writes
 	}
 	return preferredTimes
 }
 
-func (f *runFilter) addUndecided(stream *pb.Stream, times []int64) {
+// mustKeepOrder reports whether a write of stream would overtake one that arrived in time order. It may overtake a backlog.
+func (f *runFilter) mustKeepOrder(stream *pb.Stream) bool {
+	return f.hasUndecided() && f.undecided[stream].hasOrderedWrite
+}
+
+func (f *runFilter) addUndecided(stream *pb.Stream, times []int64, isOrdered bool) {
 	undecided, isListed := f.undecided[stream]
 	if !isListed {
 		f.undecidedStreams = append(f.undecidedStreams, stream)
 	}
-	undecided.times = append(undecided.times, times...)
+	undecided.times, undecided.hasOrderedWrite = append(undecided.times, times...), undecided.hasOrderedWrite || isOrdered
 	f.undecided[stream] = undecided
 	f.undecidedPointCount += len(times)
 }

@@ -27,6 +27,8 @@ const (
 type undecidedTimes struct {
 	times    []int64
 	interval series.Interval
+	// hasOrderedWrite is set if one of the writes followed all earlier times of the session.
+	hasOrderedWrite bool
 }
 
 func (u undecidedTimes) hasInterval() bool { return u.interval.Start < u.interval.End }
@@ -39,7 +41,7 @@ func (u undecidedTimes) mergeTimes() undecidedTimes {
 	if u.hasInterval() {
 		merged = series.Interval{Start: min(merged.Start, u.interval.Start), End: max(merged.End, u.interval.End)}
 	}
-	return undecidedTimes{interval: merged}
+	return undecidedTimes{interval: merged, hasOrderedWrite: u.hasOrderedWrite}
 }
 
 // undecidedRead is a task that reads the first streams of runFilter.undecidedStreams. Its other fields are valid once done is closed.
@@ -174,7 +176,7 @@ func (s *sender) addReadPoints(read *undecidedRead) error {
 		}
 		filter.undecidedPointCount -= len(filter.undecided[result.stream].times)
 		delete(filter.undecided, result.stream)
-		if remaining := (undecidedTimes{interval: result.remaining}); remaining.hasInterval() {
+		if remaining := (undecidedTimes{interval: result.remaining, hasOrderedWrite: result.requested.hasOrderedWrite}); remaining.hasInterval() {
 			filter.undecided[result.stream], filter.undecidedStreams = remaining, append(filter.undecidedStreams, result.stream)
 		}
 	}

@@ -1,0 +1,131 @@
+//go:build e2e
+
+package outputtest
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func formatAlarm(name, expression string, receiver *webhook, keys string) string {
+	return fmt.Sprintf("[[rule]]\nname = %q\nexpression = '%s'\nwebhook = %q\n%s\n", name, expression, receiver.URL, keys)
+}
+
+func formatDerivedStream(name, expression, output, keys string) string {
+	return fmt.Sprintf("[[rule]]\nname = %q\nexpression = '%s'\nstore = %q\n%s\n", name, expression, output, keys)
+}
+
+func (f *fixture) testNewStatusStream(t *testing.T) {
+	frequency, receiver := newStream("alarm/appearing/frequency"), startWebhook(t)
+	f.writePoints(t, frequency, []int64{1}, 60)
+	f.startCommand(t, "rules", writeFile(t, formatAlarm("appearing", `"alarm/appearing/frequency"`, receiver, "below = 59"))).waitForLog(t, "evaluating alarms")
+	f.writePoints(t, newStream("alarm/appearing/status"), []int64{1}, 0)
+	time.Sleep(time.Second) // Streams have no order among them.
+	times := []int64{time.Now().UnixNano()}
+	f.writePoints(t, newStream("alarm/appearing/status"), times, 0)
+	f.writePoints(t, frequency, times, 58)
+	receiver.waitForEvents(t, "raised 58")
+}
+
+// The event and the newest sample are over a second apart, so the derived streams get the latter first.
+func (f *fixture) testAlarmOnDerivedStreamAfterADowntime(t *testing.T) {
+	const deviceCount = 40
+	const forEach = `for_each = { prefixes = ["alarm/downtime/"], tags = { unit = "Hz" } }`
+	writeAll := func(times []int64, values ...float64) {
+		for device := range deviceCount {
+			f.writePoints(t, newStream(fmt.Sprintf("alarm/downtime/%d/f", device), "unit", "Hz"), times, values...)
+		}
+	}
+	writeAll([]int64{1}, 60)
+	receiver := startWebhook(t)
+	path := writeFile(t, formatDerivedStream("first", `"{prefix}f" - 60`, "{prefix}first", forEach)+
+		formatDerivedStream("second", `"{prefix}first" * 2`, "{prefix}second", forEach)+
+		formatAlarm("third", `"{prefix}second"`, receiver, forEach+"\nbelow = -1"))
+	rules := f.startCommand(t, "rules", path)
+	rules.waitForLog(t, "evaluating alarms")
+	rules.waitForLog(t, "computing derived streams")
+	for round := range 3 {
+		rules.terminate(t)
+		start := time.Now().UnixNano()
+		writeAll([]int64{start, start + 1e6}, 58, 60)
+		time.Sleep(time.Until(time.Unix(0, start).Add(1500 * time.Millisecond)))
+		writeAll([]int64{time.Now().UnixNano()}, 60)
+		rules = f.startCommand(t, "rules", path)
+		require.Eventually(t, func() bool { return len(receiver.listEvents()) == 2*deviceCount*(round+1) }, waitTimeout, pollInterval)
+	}
+}
+
+func (f *fixture) testAlarmOnPairedStream(t *testing.T) {
+	const offset = int64(300 * time.Microsecond)
+	writeFrames := func(start int64, values ...float64) {
+		for index, device := range []string{"alarm/paired/a/", "alarm/paired/b/"} {
+			times := []int64{start + int64(index)*offset, start + 1e7 + int64(index)*offset}
+			f.writePoints(t, newStream(device+"status"), times, 0, 0)
+			f.writePoints(t, newStream(device+"value"), times, values[index], 0)
+		}
+	}
+	writeFrames(1, 0, 0)
+	receiver := startWebhook(t)
+	f.startCommand(t, "rules", writeFile(t,
+		formatDerivedStream("pair", `"alarm/paired/a/value" - "alarm/paired/b/value"`, "alarm/paired/difference", `tolerance = "1ms"`)+
+			formatAlarm("paired", `"alarm/paired/difference"`, receiver, "above = 1"))).waitForLog(t, "evaluating alarms")
+	writeFrames(time.Now().UnixNano(), 5, 2)
+	receiver.waitForEvents(t, "raised 3", "cleared 0")
+}
+
+func (f *fixture) testChangedThreshold(t *testing.T) {
+	value, receiver, witness := newStream("alarm/threshold/value"), startWebhook(t), startWebhook(t)
+	f.writePoints(t, value, []int64{1}, 60)
+	formatRules := func(threshold int) string {
+		return formatAlarm("threshold", `"alarm/threshold/value"`, receiver, fmt.Sprintf("below = %d\nfor = '500ms'", threshold)) +
+			formatAlarm("witness", `"alarm/threshold/value"`, witness, "below = 59")
+	}
+	path := writeFile(t, formatRules(59))
+	rules := f.startCommand(t, "rules", path)
+	rules.waitForLog(t, "evaluating alarms")
+	start := time.Now().UnixNano()
+	f.writePoints(t, value, []int64{start}, 58)
+	witness.waitForEvents(t, "raised 58")
+	rules.terminate(t)
+	require.NoError(t, os.WriteFile(path, []byte(formatRules(50)), 0o600))
+	f.writePoints(t, value, []int64{start + 6e8, start + 12e8}, 49, 48)
+	f.startCommand(t, "rules", path)
+	receiver.waitForEvents(t, "raised 48")
+}
+
+// One device has two streams for one output.
+func (f *fixture) testUnsuitableDevices(t *testing.T) {
+	names := []string{"alarm/unsuitable/twice/a", "alarm/unsuitable/twice/b", "alarm/unsuitable/good/a"}
+	for _, name := range names {
+		f.writePoints(t, newStream(name, "unit", "V"), []int64{1}, 1)
+	}
+	receiver := startWebhook(t)
+	rules := f.startCommand(t, "rules", writeFile(t, formatAlarm("unsuitable", `"{stream}"`, receiver,
+		"for_each = { prefixes = ['alarm/unsuitable/'], tags = { unit = 'V' } }\nabove = 1\nalarm_stream = '{prefix}alarm'")))
+	rules.waitForLog(t, "would get both")
+	rules.waitForLog(t, "evaluating alarms")
+	for _, name := range names {
+		f.writePoints(t, newStream(name), []int64{time.Now().UnixNano()}, 2)
+	}
+	receiver.waitForEvents(t, "raised 2")
+	require.Equal(t, "alarm/unsuitable/good/alarm", receiver.listEvents()[0].Stream)
+}
+
+func (f *fixture) testForeignChangesOfADerivedStream(t *testing.T) {
+	const expression = `"derived/foreign/a" - "derived/foreign/b"`
+	f.writePoints(t, newStream("derived/foreign/a", "unit", "rad"), []int64{1, 3}, 2, 3)
+	f.writePoints(t, newStream("derived/foreign/b", "unit", "rad"), []int64{1, 3}, 1, 1)
+	rules := f.startCommand(t, "rules", writeFile(t, formatDerivedStream("foreign", expression, "derived/foreign/difference", "")))
+	f.waitUntilEqual(t, "derived/foreign/difference", expression, 0)
+	f.writePoints(t, newStream("derived/foreign/difference"), []int64{2}, 0)
+	f.waitUntilEqual(t, "derived/foreign/difference", expression, 0)
+	rules.terminate(t)
+
+	rules = f.startCommand(t, "rules", writeFile(t, formatDerivedStream("foreign", "("+expression+") * 57.3", "derived/foreign/difference", "")))
+	rules.waitForLog(t, "correct its tags")
+	require.Error(t, rules.Wait())
+}
