@@ -244,6 +244,9 @@ func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) 
 	return deleteObsolete(ctx, objects, entries, Entry{Version: state}, state)
 }
 
+// ErrSuperseded means that the object store has a checkpoint of a later generation.
+var ErrSuperseded = errors.New("a restore has superseded generation")
+
 // checkFence fails if entries show a later generation than that of state.
 func checkFence(entries []Entry, state *cluster.State) error {
 	for _, entry := range entries {
@@ -253,7 +256,7 @@ func checkFence(entries []Entry, state *cluster.State) error {
 			return fmt.Errorf("object %q shows that a restore is superseding generation %d; if that restore was abandoned, delete the object",
 				entry.Name, state.Generation)
 		default:
-			return fmt.Errorf("object %q shows that a restore has superseded generation %d", entry.Name, state.Generation)
+			return fmt.Errorf("object %q shows that %w %d", entry.Name, ErrSuperseded, state.Generation)
 		}
 	}
 	return nil

@@ -22,6 +22,12 @@ const (
 
 var errDivergedMember = errors.New("the endpoint serves an empty, foreign or outdated config store")
 
+// MarkReplaced closes the channel of Replaced, for a later history that cause has found elsewhere than at an endpoint.
+func (s *Store) MarkReplaced(cause error) {
+	slog.Error("another config store has replaced this one", "error", cause)
+	s.history.markReplaced()
+}
+
 // markDiverged excludes a member that has proved not to continue the history.
 func (p *memberPool) markDiverged(index int) {
 	if !p.isDiverged(index) {

@@ -67,7 +67,11 @@ func (s *Set) appendToSynchronized(ctx context.Context, state *cluster.State) er
 			if err := member.checkMembership(ctx, expected); err != nil {
 				return err
 			}
-			return member.Chain.SaveIf(ctx, state, func(entries []checkpoint.Entry) error { return member.checkEntries(ctx, expected, entries) })
+			err := member.Chain.SaveIf(ctx, state, func(entries []checkpoint.Entry) error { return member.checkEntries(ctx, expected, entries) })
+			if errors.Is(err, checkpoint.ErrSuperseded) && s.OnSuperseded != nil {
+				s.OnSuperseded(err)
+			}
+			return err
 		})
 		if err != nil {
 			return err

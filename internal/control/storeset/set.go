@@ -38,6 +38,9 @@ type Config struct {
 
 // Set implements objectstore.Store. It is safe for concurrent use.
 type Set struct {
+	// OnSuperseded, unless nil, is called if SaveCheckpoint finds a later generation in a synchronized store. Set it before any call.
+	OnSuperseded func(cause error)
+
 	scheduler   task.Scheduler
 	configStore ConfigStore
 	site        string

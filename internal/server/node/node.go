@@ -83,6 +83,7 @@ type ConfigStore interface {
 	snapshot.ConfigStore
 	storeidentity.LocationRegistry
 	LimitMirror()
+	MarkReplaced(cause error)
 	SetOwner(cluster.JournalID)
 	Load(context.Context) error
 	Watch() (state *cluster.State, superseded <-chan struct{})
@@ -179,6 +180,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects,
 		NewPresenceCheck: dependencies.NewPresenceCheck, Locations: n.configStore,
 	}
+	n.objects.OnSuperseded = n.configStore.MarkReplaced
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.admission = admission.SelectController(ctx, n.scheduler)
 	n.channels.Scheduler = n.scheduler
