@@ -186,10 +186,7 @@ func (d *deferral) storeRemainder(encodedRoot []byte) ([]byte, error) {
 	hasBlob := indexDeferredStreams(blobs)
 	for _, id := range slices.SortedFunc(maps.Keys(d.update.Deltas), treeformat.CompareIDs) {
 		if deltas := d.update.Deltas[id]; len(deltas) > 0 && (hasBlob[id] || d.applied[id] == nil) {
-			blobs = append(blobs, treeformat.DeferredBlob{
-				Pointer: d.flush.writeRetainedBlob(d.update.Range, treeformat.EncodeDeferredDeltas(deltas)),
-				Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas), Span: memtable.ComputePointSpan(deltas),
-			})
+			blobs = append(blobs, d.flush.writeDeferredBlob(&d.update, id, deltas))
 		}
 	}
 	if slices.EqualFunc(blobs, d.stored, func(a, b treeformat.DeferredBlob) bool { return a.Pointer == b.Pointer }) {
@@ -201,6 +198,25 @@ func (d *deferral) storeRemainder(encodedRoot []byte) ([]byte, error) {
 	}
 	d.flush.replaceDeferredList(&root, d.stored, blobs)
 	return root.Encode(), nil
+}
+
+func (f *flush) writeDeferredBlob(update *RangeUpdate, id series.StreamID, deltas []memtable.Delta) treeformat.DeferredBlob {
+	blob := treeformat.DeferredBlob{
+		Pointer: f.writeRetainedBlob(update.Range, treeformat.EncodeDeferredDeltas(deltas)),
+		Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas), Span: memtable.ComputePointSpan(deltas), Deleted: treeformat.ListDeletedIntervals(deltas),
+	}
+	if slices.ContainsFunc(deltas, memtable.Delta.DeletesStream) {
+		blob.Deleted = []series.Interval{series.AllTime}
+	}
+	if spans := listChangedSpans(&blob); len(spans) > 0 && !update.ListsDeletions {
+		blob.Span, blob.Deleted = series.Interval{Start: spans[0].Start, End: spans[len(spans)-1].End}, nil
+	}
+	return blob
+}
+
+// listChangedSpans covers the times at which blob may have replaced or deleted a point.
+func listChangedSpans(blob *treeformat.DeferredBlob) []series.Interval {
+	return mergeSpans(blob.Deleted, []series.Interval{blob.Span})
 }
 
 func hasOnlyPoints(deltas []memtable.Delta) bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -20,7 +21,7 @@ func (r *testRange) flushDeferring() {
 	r.takeBuffers(false)
 	r.flushCount++
 	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Stamp: makeFlushStamp(r.flushCount),
-		DefersOnDamage: true}
+		DefersOnDamage: true, ListsDeletions: true}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
 	require.NoError(r, err)
 	r.state = RangeState{Root: roots[0], Deltas: map[series.StreamID][]memtable.Delta{}}
@@ -248,4 +249,47 @@ func TestOnlyADeferredDeletionPreventsTheExpiryOfAllDeletions(t *testing.T) {
 	r.flushDeferring()
 	err := r.store.RequireAppliedDeletions(t.Context(), r.state.Root)
 	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
+}
+
+func TestRepairExposesNoPointThatADroppedMutationHadReplacedOrDeleted(t *testing.T) {
+	replace := func(r *testRange, id series.StreamID) {
+		r.write(id, series.Points{Times: []int64{1, 2}, Values: []float64{2, 2}})
+	}
+	for name, test := range map[string]struct {
+		mutate        func(*testRange, series.StreamID)
+		kind          treewalk.DamageKind
+		expectedTimes []int64
+	}{
+		"write": {replace, treewalk.DamagedDeferredBlob, []int64{0, 3}},
+		"deletion": {func(r *testRange, id series.StreamID) {
+			r.getBuffer(id).DeleteInterval(series.Interval{Start: 2, End: 9})
+		}, treewalk.DamagedDeferredBlob, []int64{0, 1}},
+		"both": {func(r *testRange, id series.StreamID) {
+			r.getBuffer(id).DeleteInterval(series.Interval{Start: 0, End: 1})
+			r.write(id, series.Points{Times: []int64{3}, Values: []float64{2}})
+		}, treewalk.DamagedDeferredBlob, []int64{1, 2}},
+		"stream": {func(r *testRange, id series.StreamID) { r.getBuffer(id).DeleteStream() }, treewalk.DamagedDeferredBlob, nil},
+		"list":   {replace, treewalk.DamagedDeferredList, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, id := newTestRange(t, defaultShape), testIDs[0]
+			r.write(id, series.Points{Times: []int64{0, 1, 2, 3}, Values: []float64{1, 1, 1, 1}})
+			r.flushDeferring()
+			restore := r.damageCatalog()
+			test.mutate(r, id)
+			r.flushDeferring()
+			restore()
+			blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
+			require.NoError(t, err)
+			r.damageBlob(map[treewalk.DamageKind]treeformat.Pointer{
+				treewalk.DamagedDeferredBlob: blobs[0].Pointer, treewalk.DamagedDeferredList: r.parseRoot().Deferred,
+			}[test.kind])
+			r.repairDamage(test.kind)
+			expected := series.Points{Times: test.expectedTimes, Values: slices.Repeat([]float64{1}, len(test.expectedTimes))}
+			checkRaw(t, r.openStream(id), series.AllTime, expected)
+			r.flushDeferring()
+			require.NoError(t, RequireApplied(r.state.Root))
+			checkRaw(t, r.openStream(id), series.AllTime, expected)
+		})
+	}
 }

@@ -20,7 +20,7 @@ func TestUndoOmitsExposedValuesIfALaterFlushAppliesTheDeletion(t *testing.T) {
 		})
 	}
 	t.Run("OutsideTheDeletion", func(t *testing.T) {
-		expected := series.Points{Times: []int64{0, 1, 2, 4, 5, 6, 7}, Values: []float64{1, 1, 3, 3, 4, 1, 1}}
+		expected := series.Points{Times: []int64{0, 2, 4, 5, 7}, Values: []float64{1, 3, 3, 4, 1}}
 		checkRaw(t, undoAfterDroppedWrite(t, series.MakeRunID(1, 1), series.Interval{Start: 2, End: 6}), series.AllTime, expected)
 	})
 }

@@ -57,21 +57,25 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	if err != nil {
 		return err
 	}
-	var intact, lost []treeformat.DeferredBlob
+	var kept, lost []treeformat.DeferredBlob
 	marked := slices.Clone(stored)
 	lostPoints := markDroppedSpans(marked, update.isDamaged)
 	for _, blob := range marked {
-		if update.isDamaged[blob.Pointer] {
-			lost = append(lost, blob)
-		} else {
-			intact = append(intact, blob)
+		if !update.isDamaged[blob.Pointer] {
+			kept = append(kept, blob)
+			continue
+		}
+		lost = append(lost, blob)
+		// The older points in its span may have been replaced or deleted, so a permanent deletion takes its position.
+		if spans := mergeSpans(blob.DroppedBefore, listChangedSpans(&blob)); len(spans) > 0 && blob.Stream != (series.StreamID{}) {
+			kept = append(kept, f.writeDeferredBlob(update, blob.Stream, appendDeletions(nil, spans)))
 		}
 	}
 	if len(lost) == 0 {
 		return nil
 	}
 	update.lostPoints = lostPoints
-	f.replaceDeferredList(root, stored, intact)
+	f.replaceDeferredList(root, stored, kept)
 	return f.describeLostBlobs(update, root, lost)
 }
 
@@ -103,24 +107,17 @@ func (f *flush) replaceListByPlaceholders(root *treeformat.RangeRoot) error {
 	return nil
 }
 
-// markDroppedSpans records the spans of the damaged elements of blobs in the intact ones, whose
+func mergeSpans(spans ...[]series.Interval) []series.Interval {
+	return intervalset.Merge(intervalset.Clip(slices.Concat(spans...), series.AllTime))
+}
+
+// markDroppedSpans records the spans of the damaged elements of blobs in the earlier intact ones, whose
 // deletions have no undo record yet. It returns those spans for each stream that has a damaged element.
 func markDroppedSpans(blobs []treeformat.DeferredBlob, isDamaged map[treeformat.Pointer]bool) map[series.StreamID][]series.Interval {
-	mergeSpans := func(spans ...[]series.Interval) []series.Interval {
-		return intervalset.Merge(intervalset.Clip(slices.Concat(spans...), series.AllTime))
-	}
-	earlier, later := map[series.StreamID][]series.Interval{}, map[series.StreamID][]series.Interval{}
-	for index, blob := range blobs {
-		if isDamaged[blob.Pointer] {
-			earlier[blob.Stream] = append(append(earlier[blob.Stream], blob.DroppedBefore...), blob.Span)
-		} else {
-			blobs[index].DroppedBefore = mergeSpans(blob.DroppedBefore, earlier[blob.Stream])
-			delete(earlier, blob.Stream)
-		}
-	}
+	later := map[series.StreamID][]series.Interval{}
 	for index, blob := range slices.Backward(blobs) {
 		if isDamaged[blob.Pointer] {
-			later[blob.Stream] = append(later[blob.Stream], blob.Span)
+			later[blob.Stream] = append(later[blob.Stream], listChangedSpans(&blob)...)
 		} else if !blob.HasOnlyPoints {
 			blobs[index].DroppedAfter = mergeSpans(blob.DroppedAfter, later[blob.Stream])
 		}

@@ -139,6 +139,7 @@ func (c *Committer) flushTrees(
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
 			RestoredExpiries: update.RestoredExpiries, Stamp: now, EarliestTime: earliestTime, IsInherited: update.Base.Flushed.Epoch != update.Base.Epoch,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
+			ListsDeletions: state.Permits(cluster.FormatVersion6),
 			WritesIndex:    state.Permits(cluster.FormatVersion5),
 		}
 	}

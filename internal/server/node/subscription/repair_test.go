@@ -78,24 +78,28 @@ func (r *testRange) appendPoint(stream series.Stream, time int64) {
 }
 
 func TestMirrorRevertsTheMutationsOfADroppedDeferredBlob(t *testing.T) {
-	for name, mutate := range map[string]func(*testRange){
-		"points": func(r *testRange) {
+	// The repair also gives up the older points from the first to the last time that the blob has changed.
+	for name, test := range map[string]struct {
+		mutate   func(*testRange)
+		expected content
+	}{
+		"points": {func(r *testRange) {
 			r.appendPoint(testStream, 20)
 			r.deleteInterval(testStream, series.Interval{Start: 2, End: 4})
-		},
-		"deletion of the stream": func(r *testRange) { r.deleteStream(testStream) },
+		}, content{"a": makeValues(0, 2, 1)}},
+		"deletion of the stream": {func(r *testRange) { r.deleteStream(testStream) }, content{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithRange(t, func(t *testing.T, r *testRange) {
 				m, other := r.newMirror(series.StreamFilter{}), r.newMirror(series.StreamFilter{Prefix: "other"})
 				r.write(testStream, 0, 10, 1)
 				r.beginFlush()()
-				mutate(r)
+				test.mutate(r)
 				r.flushDeferring()
 				m.receiveAll()
 				r.dropDamagedBlob(r.findDeferredBlob())
 				m.receiveAll()
-				require.Equal(t, content{"a": makeValues(0, 10, 1)}, m.content)
+				require.Equal(t, test.expected, m.content)
 				other.receiveAll()
 				require.Empty(t, other.content)
 			})

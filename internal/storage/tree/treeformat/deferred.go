@@ -19,7 +19,10 @@ type DeferredBlob struct {
 	HasOnlyPoints bool
 	// Span covers the points that the blob writes. It is series.AllTime if the list does not have it.
 	Span series.Interval
+	// Deleted has the intervals that the blob deletes. Before format version 6, Span covers them instead, except in a list of release 0.5.0.
+	Deleted []series.Interval
 	// DroppedBefore and DroppedAfter have the spans of earlier and of later blobs of the stream that a repair has dropped.
+	// Only release 0.5.0 sets the first.
 	DroppedBefore, DroppedAfter []series.Interval
 }
 
@@ -28,6 +31,7 @@ const (
 	deferredFlagHasOnlyPoints    = 1
 	deferredFlagHasIntervals     = 2
 	deferredFlagHasDroppedBefore = 4
+	deferredFlagHasDeleted       = 8
 )
 
 // EncodeDeferredList returns the blob of RangeRoot.Deferred. blobs has the oldest first.
@@ -42,10 +46,16 @@ func EncodeDeferredList(blobs []DeferredBlob) []byte {
 		if len(blob.DroppedBefore) > 0 {
 			flags |= deferredFlagHasDroppedBefore
 		}
+		if len(blob.Deleted) > 0 {
+			flags |= deferredFlagHasDeleted
+		}
 		elements = blobio.AppendPointer(append(append(elements, blob.Stream[:]...), flags), &blob.Pointer, previous)
 		elements = appendIntervalList(appendInterval(elements, blob.Span), blob.DroppedAfter)
 		if len(blob.DroppedBefore) > 0 {
 			elements = appendIntervalList(elements, blob.DroppedBefore)
+		}
+		if len(blob.Deleted) > 0 {
+			elements = appendIntervalList(elements, blob.Deleted)
 		}
 		previous = &blob.Pointer
 	}
@@ -74,7 +84,7 @@ func ParseDeferredList(data []byte) (blobs []DeferredBlob, sizeBytes int, _ erro
 	var previous Pointer
 	for range decoder.ReadCount(minElementBytes) {
 		blob := DeferredBlob{Stream: decoder.ReadID(), Span: series.AllTime}
-		flags := decoder.ReadBounded(deferredFlagHasOnlyPoints | deferredFlagHasIntervals | deferredFlagHasDroppedBefore)
+		flags := decoder.ReadBounded(deferredFlagHasOnlyPoints | deferredFlagHasIntervals | deferredFlagHasDroppedBefore | deferredFlagHasDeleted)
 		blob.HasOnlyPoints, blob.Pointer = flags&deferredFlagHasOnlyPoints != 0, blobio.ReadPointer(decoder, &previous)
 		if flags&deferredFlagHasIntervals != 0 {
 			blob.Span = readInterval(decoder)
@@ -82,6 +92,9 @@ func ParseDeferredList(data []byte) (blobs []DeferredBlob, sizeBytes int, _ erro
 		}
 		if flags&deferredFlagHasDroppedBefore != 0 {
 			blob.DroppedBefore = readIntervalList(decoder)
+		}
+		if flags&deferredFlagHasDeleted != 0 {
+			blob.Deleted = readIntervalList(decoder)
 		}
 		blobs, previous = append(blobs, blob), blob.Pointer
 	}
