@@ -9,28 +9,31 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-// docs/internals/formats/audit.md specifies the objects of the audit log.
-const (
-	auditPrefix              = "audit/"
-	auditSuffix              = ".json"
-	maxConcurrentAuditCopies = 16
-)
+const maxConcurrentAuditCopies = 16
 
-// copyAuditLog copies the objects of the audit log that destination lacks. They are immutable.
-func copyAuditLog(ctx context.Context, scheduler task.Scheduler, source, destination objectstore.Store) error {
-	isCopied := map[string]bool{}
-	for info, err := range destination.List(ctx, auditPrefix) {
+// copyUnreferenced copies what no root reaches: the audit log, and the points that a repair has saved.
+func copyUnreferenced(ctx context.Context, scheduler task.Scheduler, source, destination objectstore.Store) error {
+	if err := copyListed(ctx, scheduler, source, destination, "audit/", ".json"); err != nil {
+		return err
+	}
+	return copyListed(ctx, scheduler, source, destination, "salvage/", ".parquet")
+}
+
+// copyListed copies the immutable objects with prefix and suffix that destination lacks as a whole.
+func copyListed(ctx context.Context, scheduler task.Scheduler, source, destination objectstore.Store, prefix, suffix string) error {
+	copiedSizes := map[string]int64{}
+	for info, err := range destination.List(ctx, prefix) {
 		if err != nil {
 			return err
 		}
-		isCopied[info.Name] = true
+		copiedSizes[info.Name] = info.Size
 	}
 	var missing []objectstore.ObjectInfo
-	for info, err := range source.List(ctx, auditPrefix) {
+	for info, err := range source.List(ctx, prefix) {
 		if err != nil {
 			return err
 		}
-		if !isCopied[info.Name] && info.Size > 0 && strings.HasSuffix(info.Name, auditSuffix) { // Not an unfinished upload.
+		if info.Size > copiedSizes[info.Name] && strings.HasSuffix(info.Name, suffix) { // Not an unfinished upload.
 			missing = append(missing, info)
 		}
 	}

@@ -163,7 +163,10 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 		copyError = r.addOmittedCatalogs(ctx)
 	}
 	if copyError == nil {
-		copyError = copyAuditLog(ctx, r.Scheduler, r.Objects, r.destination)
+		copyError = r.repairEarlierObjects(ctx)
+	}
+	if copyError == nil {
+		copyError = copyUnreferenced(ctx, r.Scheduler, r.Objects, r.destination)
 	}
 	if copyError == nil {
 		copyError = r.recordReplacedObjects(ctx)
