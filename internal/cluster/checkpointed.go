@@ -36,7 +36,7 @@ func (s *State) GetLastChangeRevision() (revision int64) {
 const maxWaitingStates = 8
 
 // ReleaseTracker selects the state that permits the deletion of journal records: the newest one whose flushes are all in the
-// chain of checkpoints. Before format version 5, that is the newest state. The zero value is ready for use.
+// chain of checkpoints. Before format version 5, that is the newest state. It stays the same during StoreList.RetainsFlushes. The zero value is ready for use.
 type ReleaseTracker struct {
 	latest, released *State
 	// waiting has later states than released, in ascending order of their flushes.
@@ -50,7 +50,7 @@ type waitingState struct {
 
 // Advance takes the complete states of one history in ascending order. It returns nil until a state permits a deletion.
 func (t *ReleaseTracker) Advance(state *State) (released *State) {
-	if state == t.latest {
+	if state == t.latest || state.Stores.RetainsFlushes {
 		return t.released
 	}
 	t.latest = state

@@ -38,3 +38,31 @@ func TestReleaseTracker(t *testing.T) {
 		require.Same(t, state, new(ReleaseTracker).Advance(state))
 	})
 }
+
+func TestNoFlushIsReleasedWhileOnlyOneOfSeveralStoresIsSelfSufficient(t *testing.T) {
+	findSouth := func(state *State) Store {
+		store, _ := state.Stores.FindStore("south")
+		return store
+	}
+	exclude := func(store Store) Decision { return ExcludeStore(store, "") }
+	for name, changes := range map[string][]func(Store) Decision{
+		"until it has returned":  {exclude, BeginJoin, exclude, BeginJoin, CompleteJoin, RecordStoreCheckpoint},
+		"until it is removed":    {exclude, func(store Store) Decision { return RemoveStore(store.Name) }},
+		"until a node ends that": {exclude, BeginJoin, func(Store) Decision { return EndFlushRetention() }},
+	} {
+		var tracker ReleaseTracker
+		first := newFlushedState(1, 1)
+		first.Stores.Stores = []Store{{Name: "north"}, {Name: "south"}}
+		state := tracker.Advance(first)
+		for index, change := range changes {
+			steps, err := change(findSouth(state))(state)
+			require.NoError(t, err)
+			state = newFlushedState(int64(2+index), int64(2+index))
+			state.Stores = *steps[0].Stores
+			if index < len(changes)-1 {
+				require.Same(t, first, tracker.Advance(state), "%s, step %d", name, index)
+			}
+		}
+		require.Same(t, state, tracker.Advance(state), name)
+	}
+}

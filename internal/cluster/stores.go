@@ -52,7 +52,10 @@ type StoreList struct {
 	Revision  int64
 	JoinCount uint64
 	Stores    []Store
-	Unknown   UnknownFields
+	// RetainsFlushes keeps the replicas from freeing flushed records, so that a restore can bring the store that left last up to date.
+	// It is set when only one self-sufficient store remains, from format version 6, and ends with that or with EndFlushRetention.
+	RetainsFlushes bool
+	Unknown        UnknownFields
 }
 
 // FindStore returns false if no store has that name.
@@ -88,13 +91,30 @@ func (l StoreList) MayLeave(name string) bool {
 	return slices.ContainsFunc(l.Stores, func(store Store) bool { return store.Name != name && store.IsSelfSufficient() })
 }
 
+func (l StoreList) countSelfSufficient() (count int) {
+	for _, store := range l.Stores {
+		if store.IsSelfSufficient() {
+			count++
+		}
+	}
+	return count
+}
+
 // changeStores returns the step that stores the result of change, which may modify its argument.
 func changeStores(change func(*StoreList) error) Decision {
 	return func(state *State) ([]Step, error) {
 		next := state.Stores
 		next.Stores = slices.Clone(next.Stores)
-		if err := change(&next); err != nil || slices.Equal(next.Stores, state.Stores.Stores) {
+		if err := change(&next); err != nil {
 			return nil, err
+		}
+		if next.countSelfSufficient() > 1 || len(next.Stores) < 2 {
+			next.RetainsFlushes = false
+		} else if state.Stores.countSelfSufficient() > 1 {
+			next.RetainsFlushes = state.Permits(FormatVersion6)
+		}
+		if slices.Equal(next.Stores, state.Stores.Stores) && next.RetainsFlushes == state.Stores.RetainsFlushes {
+			return nil, nil
 		}
 		if !state.Permits(FormatVersion5) {
 			return nil, fmt.Errorf("several object stores need format version %d, and the cluster has %d", FormatVersion5, state.FormatVersion)
@@ -191,6 +211,14 @@ func CompleteJoin(joining Store) Decision {
 func RecordStoreCheckpoint(synchronized Store) Decision {
 	return changeStore(synchronized, func(_ *StoreList, store *Store) error {
 		store.AwaitsCheckpoint = false
+		return nil
+	})
+}
+
+// EndFlushRetention lets the replicas free the flushes that only one store has.
+func EndFlushRetention() Decision {
+	return changeStores(func(list *StoreList) error {
+		list.RetainsFlushes = false
 		return nil
 	})
 }

@@ -210,6 +210,16 @@ func (m *StoreListRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainsFlushes {
+		i--
+		if m.RetainsFlushes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Stores) > 0 {
 		for iNdEx := len(m.Stores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Stores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -922,6 +932,9 @@ func (m *StoreListRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RetainsFlushes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

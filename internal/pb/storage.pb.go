@@ -931,6 +931,7 @@ type CheckStoreRequest struct {
 	ListRevision       int64                  `protobuf:"varint,2,opt,name=list_revision,json=listRevision,proto3" json:"list_revision,omitempty"`                   // The node first waits until its list of stores has at least this revision.
 	Probe              uint64                 `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"`                                                    // An object that the store must have. If this is zero, the node writes one instead.
 	CheckpointRevision int64                  `protobuf:"varint,4,opt,name=checkpoint_revision,json=checkpointRevision,proto3" json:"checkpoint_revision,omitempty"` // Unless this is zero, the store must have a checkpoint of at least this revision.
+	UploadBytes        uint64                 `protobuf:"varint,5,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`                      // Unless 0, the size of an upload that the store has refused the caller. The test also uploads that much.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -989,6 +990,13 @@ func (x *CheckStoreRequest) GetProbe() uint64 {
 func (x *CheckStoreRequest) GetCheckpointRevision() int64 {
 	if x != nil {
 		return x.CheckpointRevision
+	}
+	return 0
+}
+
+func (x *CheckStoreRequest) GetUploadBytes() uint64 {
+	if x != nil {
+		return x.UploadBytes
 	}
 	return 0
 }
@@ -1212,12 +1220,13 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x06stores\x18\x04 \x03(\tR\x06stores\"Q\n" +
 	"\x11FindProbeResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x19\n" +
-	"\bis_found\x18\x02 \x01(\bR\aisFound\"\x95\x01\n" +
+	"\bis_found\x18\x02 \x01(\bR\aisFound\"\xb8\x01\n" +
 	"\x11CheckStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12#\n" +
 	"\rlist_revision\x18\x02 \x01(\x03R\flistRevision\x12\x14\n" +
 	"\x05probe\x18\x03 \x01(\x06R\x05probe\x12/\n" +
-	"\x13checkpoint_revision\x18\x04 \x01(\x03R\x12checkpointRevision\"\x8c\x01\n" +
+	"\x13checkpoint_revision\x18\x04 \x01(\x03R\x12checkpointRevision\x12!\n" +
+	"\fupload_bytes\x18\x05 \x01(\x04R\vuploadBytes\"\x8c\x01\n" +
 	"\x12CheckStoreResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12+\n" +
 	"\x11configured_stores\x18\x02 \x03(\tR\x10configuredStores\x12/\n" +

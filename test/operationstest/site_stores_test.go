@@ -140,6 +140,10 @@ func TestStoreInEachSite(t *testing.T) {
 		writes.readStreams()
 		t.Logf("all history was read after %v", time.Since(startTime).Round(time.Millisecond))
 		c.waitForStores(synchronized, absent)
+		// The journals keep the flushes that only one store has, until they need the space.
+		waitUntil(t, "the flushes are retained", func() bool { return configStore.Snapshot().Stores.RetainsFlushes })
+		_, err := configStore.Update(t.Context(), cluster.EndFlushRetention())
+		require.NoError(t, err)
 		waitUntil(t, "the journals of the lost site are replayed and freed", func() bool {
 			state := configStore.Snapshot()
 			return len(state.Journals) == 2 && state.IsReady()

@@ -41,6 +41,12 @@ func waitForFrees(c *Cluster) {
 	c.WaitForState("a checkpoint has the flushes", func(state *cluster.State) bool { return state.Checkpointed.Revision >= revision })
 }
 
+// endFlushRetention does at once what a node does when the journals need their space.
+func endFlushRetention(c *Cluster) {
+	c.WaitForState("the journals retain the flushes", func(state *cluster.State) bool { return state.Stores.RetainsFlushes })
+	c.requireNoError(c.UpdateState(cluster.EndFlushRetention()))
+}
+
 func crashAllNodes(c *Cluster) {
 	for _, node := range c.Nodes {
 		node.Crash(100 * time.Millisecond)
@@ -61,6 +67,7 @@ func TestScenarioTwoStores(t *testing.T) {
 		if stalled := c.describeStalledStream(func(s *stream) bool { return s.answeredAt <= start }); stalled != "" {
 			c.Fail("no query waits for the store", "%s", stalled)
 		}
+		endFlushRetention(c)
 		c.WaitForState("the journal is released", func(state *cluster.State) bool { return state.Journals[journal.ID] == nil })
 		if elapsed, stall := c.Now()-start, c.GetMaxWriteLatency(start); elapsed > 8*time.Second || stall > 100*time.Millisecond {
 			c.Fail("nothing waits for the store", "the release took %v, and a write %v", elapsed, stall)
@@ -193,7 +200,7 @@ func TestScenarioTwoStores(t *testing.T) {
 	})
 	runWithTwoStores(t, "a restore from a store that had left reports the loss", func(c *Cluster, failing, other *SiteStore) {
 		c.InterruptStore(failing, outage, false, listNodeHosts(c)...)
-		c.WaitForStore(failing, cluster.StoreAbsent)
+		endFlushRetention(c)
 		waitForFrees(c)
 		c.Sleep(rollbackTimeout)
 		c.LoseConfigStore(0)
@@ -201,6 +208,27 @@ func TestScenarioTwoStores(t *testing.T) {
 		requireRefusedRestore(c, "the object store lacks the last flushes")
 		c.Sleep(2 * time.Second)
 		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+	})
+	runWithTwoStores(t, "the loss of the only synchronized store loses no write", func(c *Cluster, failing, other *SiteStore) {
+		c.InterruptStore(failing, 2*outage, false, listNodeHosts(c)...)
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		waitForFrees(c)
+		c.FindOwner(c.drawRange().Index).Crash(time.Second)
+		c.Sleep(2 * time.Second)
+		waitForFrees(c)
+		c.Sleep(rollbackTimeout)
+		c.isRestoring = true
+		crashAllNodes(c)
+		c.LoseConfigStore(0)
+		c.Sleep(50 * time.Millisecond)
+		other.Empty()
+		other.isDamaged, c.Bucket = true, failing.Bucket
+		c.InterruptStore(failing, 0, false, listNodeHosts(c)...)
+		requireRefusedRestore(c, "the journals have kept the writes")
+		acceptingRestore := replacingRestore
+		acceptingRestore.AcceptsDataLoss = true
+		c.requireNoError(c.Restore(acceptingRestore, time.Minute))
+		c.isRestoring = false
 	})
 	runWithTwoStores(t, "a rollback of etcd past flushes without a checkpoint loses nothing", func(c *Cluster, _, _ *SiteStore) {
 		c.isRestoring = true
@@ -213,7 +241,7 @@ func TestScenarioTwoStores(t *testing.T) {
 	runWithTwoStores(t, "a rollback of etcd past an exclusion loses nothing", func(c *Cluster, failing, other *SiteStore) {
 		earlier := c.GetState()
 		c.InterruptStore(failing, 10*time.Second, false, c.Hosts...)
-		c.WaitForStore(failing, cluster.StoreAbsent)
+		endFlushRetention(c)
 		waitForFrees(c)
 		if !c.waitUntilRefused(earlier) {
 			c.Fail(checkProgress, "a replica has saved no checkpoint")
@@ -227,6 +255,46 @@ func TestScenarioTwoStores(t *testing.T) {
 		if c.isCollectionSuspended {
 			c.Fail("the restore is complete", "it has accepted a loss")
 		}
+	})
+}
+
+func TestScenarioRetainedFlushesYieldToTheJournalQuota(t *testing.T) {
+	const outage = time.Minute
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Replica.QuotaBytes = true, 4, 4, 96<<10
+	runScript(t, settings, func(c *Cluster) {
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+		start := c.Now()
+		c.InterruptStore(c.SiteStores[1], outage, false, c.Hosts...)
+		for _, expected := range []bool{true, false} {
+			c.WaitForState(fmt.Sprint("RetainsFlushes is ", expected), func(state *cluster.State) bool { return state.Stores.RetainsFlushes == expected })
+		}
+		if c.Now()-start > outage/2 {
+			c.Fail(checkReclamation, "the retention ended after %v", c.Now()-start)
+		}
+		c.Sleep(outage / 2)
+		if stall := c.GetMaxWriteLatency(start); stall > 100*time.Millisecond {
+			c.Fail("no write waits for the retention", "one took %v", stall)
+		}
+	})
+}
+
+// Only one node at a time has a refused upload, so the others must find the failure by their test.
+func TestScenarioNearlyFullStoreLeavesAndDelaysNoFlush(t *testing.T) {
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.NodeCount, settings.RangeCount, settings.StreamCount = true, 5, 1, 4
+	runScript(t, settings, func(c *Cluster) {
+		full := c.SiteStores[1]
+		c.WaitForStore(full, cluster.StoreSynchronized)
+		full.MaxUploadBytes = 1
+		for end := c.Now() + 30*time.Second; c.Now() < end; {
+			start := c.Now()
+			if waitForFrees(c); c.Now()-start > 4*time.Second {
+				c.Fail("no flush waits for a full store", "a flush and its checkpoint took %v", c.Now()-start)
+			}
+		}
+		full.MaxUploadBytes = 0
+		c.Sleep(time.Minute) // The longest wait between two joins.
 	})
 }
 

@@ -34,10 +34,14 @@ func (o *observation) diagnoseObjectStores(problems *problemList) {
 		names = append(names, store.Name)
 	}
 	complete := strings.Join(names, " and ")
+	journalCopy := ""
+	if o.state.Stores.RetainsFlushes {
+		journalCopy = " (and the journals, until they need the space)"
+	}
 	if len(names) == 1 && len(o.state.Stores.Stores) > 1 && o.isObjectStoreUnreadable() {
 		problems.add(critical, "last_object_store_unavailable",
 			"Bring that store back. Writes continue until the journal is full. If it is lost, run `phasordb restore --replace --accept-data-loss` "+
-				"with the --object-store of another site, which gives up the flushes since that one left.",
+				"with the --object-store of another site, which gives up the flushes since that one left, unless the journals have kept them.",
 			"no node can read the object store of %s, which is the only synchronized one", complete)
 	}
 	for _, store := range o.getStoreList().Stores {
@@ -45,7 +49,7 @@ func (o *observation) diagnoseObjectStores(problems *problemList) {
 		case cluster.StoreAbsent:
 			problems.add(warning, "object_store_absent",
 				"Repair the store, or the nodes' access to it. It then catches up by itself. To give it up, remove it from every node's --object-store.",
-				"the object store of %s receives no flushes, so only %s has them: %s", store.Name, complete, store.Reason)
+				"the object store of %s receives no flushes, so only %s has them%s: %s", store.Name, complete, journalCopy, store.Reason)
 		case cluster.StoreJoining:
 			if store.Reason != "" {
 				problems.add(critical, "object_store_join_blocked",
@@ -53,7 +57,7 @@ func (o *observation) diagnoseObjectStores(problems *problemList) {
 					"the object store of %s cannot become synchronized: %s", store.Name, store.Reason)
 			}
 			problems.add(warning, "object_store_joining", "None, unless the progress stops: then read the log of the node with the oldest journal.",
-				"the object store of %s is catching up, so only %s has all flushes: %s", store.Name, complete,
+				"the object store of %s is catching up, so only %s has all flushes%s: %s", store.Name, complete, journalCopy,
 				describeCopy(int(store.CopiedRangeCount), len(o.state.Ranges), store.CopiedBytes))
 		case cluster.StoreSynchronized:
 		}

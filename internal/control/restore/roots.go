@@ -58,8 +58,12 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 		}
 	}
 	if count := revertedCount.Load(); count > 0 && !r.canReplayFlushes(base, stored) {
-		risks = append(risks, fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
-			count, stored.Generation, stored.Revision))
+		risk := fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
+			count, stored.Generation, stored.Revision)
+		if base.Stores.RetainsFlushes {
+			risk += "; the journals have kept the writes and deletions since the last store left, but not the undos, preferences and snapshots"
+		}
+		risks = append(risks, risk)
 	}
 	if count := damagedCount.Load(); count > 0 {
 		risks = append(risks, fmt.Sprintf("the object store lacks the roots of %d ranges, which stay unreadable until 'phasordb verify' repairs them", count))

@@ -18,8 +18,13 @@ func (p Probe) formatName() string { return fmt.Sprintf("%s%016x", ProbePrefix, 
 
 // WriteProbe stores a new probe.
 func WriteProbe(ctx context.Context, scheduler task.Scheduler, objects objectstore.Store) (Probe, error) {
+	return WriteLargeProbe(ctx, scheduler, objects, 1)
+}
+
+// WriteLargeProbe stores a new probe of byteCount bytes.
+func WriteLargeProbe(ctx context.Context, scheduler task.Scheduler, objects objectstore.Store, byteCount int) (Probe, error) {
 	probe := Probe(scheduler.Random().Uint64())
-	return probe, objects.Put(ctx, probe.formatName(), []byte{0})
+	return probe, objects.Put(ctx, probe.formatName(), make([]byte, byteCount))
 }
 
 // IsIn reports whether objects has the probe.

@@ -51,6 +51,7 @@ type Member struct {
 
 	mutex       sync.Mutex
 	uploadError error
+	failedBytes int
 	failureTime time.Time
 }
 
@@ -63,21 +64,21 @@ func newMember(scheduler task.Scheduler, config Config) *Member {
 // TakeSuspicion reports whether a call has failed or was slow since the previous TakeSuspicion.
 func (m *Member) TakeSuspicion() bool { return m.isSuspected.Swap(false) }
 
-// GetUploadFailure returns the error of an upload that has failed recently, or nil.
-func (m *Member) GetUploadFailure() error {
+// GetUploadFailure returns the size and the error of an upload that has failed recently, or a nil error.
+func (m *Member) GetUploadFailure() (byteCount int, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.scheduler.Since(m.failureTime).Abs() >= failureLifetime {
-		return nil
+	if m.uploadError == nil || m.scheduler.Since(m.failureTime).Abs() >= failureLifetime {
+		return 0, nil
 	}
-	return m.uploadError
+	return m.failedBytes, m.uploadError
 }
 
-// RecordUploadResult replaces the result of GetUploadFailure.
-func (m *Member) RecordUploadResult(err error) {
+// ClearUploadFailure makes GetUploadFailure return nil until the next failure.
+func (m *Member) ClearUploadFailure() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.uploadError, m.failureTime = err, m.scheduler.Now()
+	m.uploadError = nil
 }
 
 // markFailure returns err as a storeFailure, unless it describes an object or the end of ctx.
@@ -90,18 +91,24 @@ func (m *Member) markFailure(ctx context.Context, err error) error {
 
 // Put implements objectstore.Store.
 func (m *Member) Put(ctx context.Context, name string, data []byte) error {
-	return m.markFailure(ctx, m.objects.Put(ctx, name, data))
+	err := m.markFailure(ctx, m.objects.Put(ctx, name, data))
+	if len(data) <= 1 { // Each test repeats such an upload.
+		return err
+	}
+	return m.recordUpload(err, len(data))
 }
 
 // PutIfAbsent implements objectstore.Store.
 func (m *Member) PutIfAbsent(ctx context.Context, name string, data []byte) error {
-	return m.recordUpload(m.markFailure(ctx, m.objects.PutIfAbsent(ctx, name, data)))
+	return m.recordUpload(m.markFailure(ctx, m.objects.PutIfAbsent(ctx, name, data)), len(data))
 }
 
-// recordUpload returns err, and passes it to RecordUploadResult if it is a failure of the store.
-func (m *Member) recordUpload(err error) error {
+// recordUpload returns err, and keeps it for GetUploadFailure if it is a failure of the store.
+func (m *Member) recordUpload(err error, byteCount int) error {
 	if _, isFailure := errors.AsType[storeFailure](err); isFailure {
-		m.RecordUploadResult(err)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.uploadError, m.failedBytes, m.failureTime = err, byteCount, m.scheduler.Now()
 	}
 	return err
 }

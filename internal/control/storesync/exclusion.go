@@ -52,7 +52,14 @@ func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
 	// The flags of a node are the operator's decision, so they need no vote.
 	failure := storeset.ErrNotConfigured
 	if member := s.Stores.FindMember(store.Name); member != nil {
-		if failure = s.findSharedFailure(ctx, makeTestRequest(store, member.GetMissingRevision())); failure == nil {
+		request := makeTestRequest(store, member.GetMissingRevision())
+		failedBytes, uploadFailure := member.GetUploadFailure()
+		request.UploadBytes = uint64(failedBytes)
+		// A join needs the uploads of every node, so one failure is enough. Otherwise flushes would wait for a vote after each new join.
+		if failure = uploadFailure; failure == nil || store.State != cluster.StoreJoining {
+			failure = s.findSharedFailure(ctx, request)
+		}
+		if failure == nil {
 			return
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	minSlowdownFactor = 10
 	// A test that passes within comparisonDelay involves no other store and no other node.
 	comparisonDelay = 250 * time.Millisecond
+	maxProbeBytes   = 32 << 20
 	callTimeout     = testTimeout + time.Second
 )
 
@@ -93,7 +94,11 @@ func (s *Service) CheckStore(ctx context.Context, request *pb.CheckStoreRequest)
 		response.SynchronizedStores = append(response.SynchronizedStores, store.Name)
 	}
 	if request.Store != "" {
-		if err := s.testStore(ctx, request); err != nil {
+		err := s.testStore(ctx, request)
+		if err == nil && request.UploadBytes > 1 {
+			err = s.testUpload(ctx, request)
+		}
+		if err != nil {
 			response.Failure = strings.ToValidUTF8(err.Error(), "")
 		}
 	}
@@ -135,6 +140,20 @@ func (s *Service) testStore(ctx context.Context, request *pb.CheckStoreRequest) 
 	return errTestTimeout
 }
 
+// testUpload fails only if the store refuses as many bytes as it has refused the asking node. A store that is nearly full still accepts a probe.
+func (s *Service) testUpload(ctx context.Context, request *pb.CheckStoreRequest) error {
+	member := s.Stores.FindMember(request.Store)
+	err := s.callWithTimeout(ctx, func(ctx context.Context) error {
+		probe, err := storeidentity.WriteLargeProbe(ctx, s.Scheduler, member, int(min(request.UploadBytes, maxProbeBytes)))
+		s.Scheduler.Go(func() { s.deleteProbe(ctx, probe, member) })
+		return err
+	})
+	if errors.Is(err, errTestTimeout) {
+		return nil
+	}
+	return err
+}
+
 // requireOtherStore fails unless another store than failingName passes its test, and the cluster can continue with that alone.
 func (s *Service) requireOtherStore(ctx context.Context, state *cluster.State, failingName string) error {
 	err := errors.New("no other store is synchronized")
@@ -157,14 +176,16 @@ func (s *Service) performTest(ctx context.Context, request *pb.CheckStoreRequest
 		return storeset.ErrNotConfigured
 	}
 	if request.Probe != 0 {
-		member.RecordUploadResult(nil) // Earlier failures must not end the join.
+		if store, _ := s.ConfigStore.Snapshot().Stores.FindStore(member.Name); store.State == cluster.StoreAbsent {
+			member.ClearUploadFailure() // Failures from before the join must not end it.
+		}
 		isFound, err := storeidentity.Probe(request.Probe).IsIn(ctx, member)
 		if err == nil && !isFound {
 			return errors.New("it lacks an object that another node has just written, so the nodes have different URLs for it")
 		}
 		return err
 	}
-	if err := member.GetUploadFailure(); err != nil {
+	if _, err := member.GetUploadFailure(); err != nil {
 		return err
 	}
 	// An unmounted store must receive no object.

@@ -52,6 +52,7 @@ func (n *Node) CheckStore(ctx context.Context, request *pb.CheckStoreRequest) (*
 
 // runStoreTasks repairs objects, and on the oldest node readmits stores, once inc has confirmed its stores.
 func (n *Node) runStoreTasks(inc *incarnation) {
+	n.scheduler.Go(inc.limitFlushRetention)
 	if inc.storeGate.WaitUntilConfirmed(inc.ctx) != nil {
 		return
 	}

@@ -29,6 +29,8 @@ type Bucket struct {
 	OnDelete func(names []string)
 	// RefusedPrefix, unless empty, makes each put of a name with that prefix fail.
 	RefusedPrefix string
+	// MaxUploadBytes, unless 0, makes each larger put fail, as in a store that is nearly full.
+	MaxUploadBytes int
 	// IsUnreadable has the objects whose reads fail until a client puts them again.
 	IsUnreadable map[string]bool
 }
@@ -160,6 +162,9 @@ func (c client) sendUpload(ctx context.Context, name string, data []byte, put fu
 	uploadTime := c.route.loop.DrawDuration(0, maxUploadTime)
 	return c.sendRequest(ctx, uploadTime, func(ctx context.Context) error {
 		if prefix := c.bucket.RefusedPrefix; prefix != "" && strings.HasPrefix(name, prefix) {
+			return ErrUnavailable
+		}
+		if limit := c.bucket.MaxUploadBytes; limit > 0 && len(data) > limit {
 			return ErrUnavailable
 		}
 		delete(c.bucket.IsUnreadable, name)
