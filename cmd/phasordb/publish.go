@@ -36,12 +36,13 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
+		history := publisher.History{}
 		loadPublisher := func() (*publisher.Publisher, error) {
 			outputs, err := publisher.LoadOutputs(c.File)
 			if err != nil {
 				return nil, err
 			}
-			return publisher.New(ctx, connection, outputs, replay, logger)
+			return publisher.New(ctx, connection, outputs, replay, history, logger)
 		}
 		if !c.DryRun {
 			return runWithReloads(ctx, logger, loadPublisher)

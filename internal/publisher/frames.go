@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	// absentDataStatus is the STAT word of a station whose values a concentrator has replaced by markers of absent data.
 	absentDataStatus = 0x8000
+	// configChangeStatus is the bit of STAT that tells a receiver to request the configuration again.
+	configChangeStatus = 0x0400
 	// A sample belongs to a frame if their times differ by at most timeTolerance, because devices round their times.
 	timeTolerance = time.Millisecond
 	second        = int64(time.Second)
@@ -42,45 +45,78 @@ type frameBuffer struct {
 
 type frameSlot struct {
 	body []byte
-	// isPresent has one element for each column.
-	isPresent []bool
+	// samples has one element for each column.
+	samples []sample
+}
+
+// sample is the stored point that is nearest to the time of a frame.
+type sample struct {
+	// timeOffset is its time minus that of the frame, in nanoseconds. It applies if exists is set.
+	timeOffset int32
+	exists     bool
+	// isValid says that the body has its value.
+	isValid bool
+}
+
+// isPreferredTo reports whether s is nearer to the frame than a point at timeOffset, or as near and earlier.
+func (s sample) isPreferredTo(timeOffset int32) bool {
+	distance, otherDistance := max(s.timeOffset, -s.timeOffset), max(timeOffset, -timeOffset)
+	return s.exists && (distance < otherDistance || distance == otherDistance && s.timeOffset < timeOffset)
+}
+
+// slotTime is the time of a point relative to a frame. slot is nil if the point belongs to no frame of the buffer.
+type slotTime struct {
+	slot       *frameSlot
+	timeOffset int32
 }
 
 func newFrameBuffer(l *layout, nextIndex, slotCount int64) *frameBuffer {
 	b := &frameBuffer{layout: l, nextIndex: nextIndex}
 	for range slotCount {
-		b.slots = append(b.slots, frameSlot{slices.Clone(l.emptyBody), make([]bool, len(l.columns))})
+		b.slots = append(b.slots, frameSlot{slices.Clone(l.emptyBody), make([]sample, len(l.columns))})
 	}
 	return b
 }
 
-// findSlot returns the slot for the samples at timestamp, or nil if no frame of the buffer has that time.
-func (b *frameBuffer) findSlot(timestamp int64) *frameSlot {
+func (b *frameBuffer) findSlot(timestamp int64) slotTime {
 	if timestamp < 0 {
-		return nil
+		return slotTime{}
 	}
 	index := b.layout.findNextFrame(max(timestamp-int64(timeTolerance), 0))
 	if index < b.nextIndex || index >= b.nextIndex+int64(len(b.slots)) || b.layout.getFrameTime(index)-timestamp > int64(timeTolerance) {
-		return nil
+		return slotTime{}
 	}
-	return &b.slots[index%int64(len(b.slots))]
+	return slotTime{&b.slots[index%int64(len(b.slots))], int32(timestamp - b.layout.getFrameTime(index))}
 }
 
-func (b *frameBuffer) storeValue(slot *frameSlot, columnIndex int, value float64) {
-	column := &b.layout.columns[columnIndex]
-	switch {
-	case column.kind == floatField:
-		if value *= column.multiplier; column.offset != 0 { // Adding 0 would change -0.
-			value += column.offset
-		}
-		binary.BigEndian.PutUint32(slot.body[column.position:], math.Float32bits(float32(value)))
-	case series.IsStatusWord(value):
-		binary.BigEndian.PutUint16(slot.body[column.position:], uint16(int64(value)))
-	default:
-		b.removeValue(slot, columnIndex)
+// storeValue keeps the nearest point of each column, in any order of arrival. A value that its field cannot represent is absent.
+func (b *frameBuffer) storeValue(target slotTime, columnIndex int, value float64) {
+	slot, column := target.slot, &b.layout.columns[columnIndex]
+	if slot == nil || slot.samples[columnIndex].isPreferredTo(target.timeOffset) {
 		return
 	}
-	slot.isPresent[columnIndex] = true
+	isValid := column.encodeValue(slot.body[column.position:], value)
+	if !isValid {
+		b.removeValue(slot, columnIndex)
+	}
+	slot.samples[columnIndex] = sample{timeOffset: target.timeOffset, exists: true, isValid: isValid}
+}
+
+// encodeValue writes the converted value to the start of buffer, and reports whether f can represent it.
+func (f *field) encodeValue(buffer []byte, stored float64) bool {
+	if f.kind != floatField {
+		binary.BigEndian.PutUint16(buffer, uint16(int64(stored)))
+		return series.IsStatusWord(stored)
+	}
+	value := stored * f.multiplier
+	if f.offset != 0 { // Adding 0 would change -0.
+		value += f.offset
+	}
+	if f.isAngle && float32(math.Abs(value)) > math.Pi {
+		value = angle.Wrap(value, angle.RadiansPerTurn)
+	}
+	binary.BigEndian.PutUint32(buffer, math.Float32bits(float32(value)))
+	return !math.IsInf(float64(float32(value)), 0) || math.IsInf(stored, 0)
 }
 
 func (b *frameBuffer) removeValue(slot *frameSlot, columnIndex int) {
@@ -89,13 +125,14 @@ func (b *frameBuffer) removeValue(slot *frameSlot, columnIndex int) {
 		size = 4
 	}
 	copy(slot.body[column.position:][:size], b.layout.emptyBody[column.position:])
-	slot.isPresent[columnIndex] = false
+	slot.samples[columnIndex] = sample{}
 }
 
 func (b *frameBuffer) removeInterval(columnIndex int, interval series.Interval) {
 	for index := b.nextIndex; index < b.nextIndex+int64(len(b.slots)); index++ {
-		if frameTime := b.layout.getFrameTime(index); frameTime >= interval.Start && frameTime < interval.End {
-			b.removeValue(&b.slots[index%int64(len(b.slots))], columnIndex)
+		slot := &b.slots[index%int64(len(b.slots))]
+		if timestamp := b.layout.getFrameTime(index) + int64(slot.samples[columnIndex].timeOffset); timestamp >= interval.Start && timestamp < interval.End {
+			b.removeValue(slot, columnIndex)
 		}
 	}
 }
@@ -103,9 +140,14 @@ func (b *frameBuffer) removeInterval(columnIndex int, interval series.Interval) 
 // takeFrame returns the next frame. It flags each station that lacks a value, and calls reportLate, if not nil, with its index.
 func (b *frameBuffer) takeFrame(reportLate func(stationIndex int)) []byte {
 	l, slot, start := b.layout, &b.slots[b.nextIndex%int64(len(b.slots))], 0
+	announcesChange := time.Now().Before(l.announcementEnd)
 	for index, end := range l.columnEnds {
-		if slices.Contains(slot.isPresent[start:end], false) {
-			slot.body[l.stations[index].fields[0].position] |= absentDataStatus >> 8
+		status := &slot.body[l.stations[index].fields[0].position]
+		if announcesChange {
+			*status |= configChangeStatus >> 8
+		}
+		if slices.ContainsFunc(slot.samples[start:end], func(s sample) bool { return !s.isValid }) {
+			*status |= absentDataStatus >> 8
 			if reportLate != nil {
 				reportLate(index)
 			}
@@ -118,7 +160,7 @@ func (b *frameBuffer) takeFrame(reportLate func(stationIndex int)) []byte {
 	}
 	encoded := frame.AppendTo(make([]byte, 0, len(slot.body)+c37118.MaxFrameBytes-c37118.MaxBodyBytes))
 	copy(slot.body, l.emptyBody)
-	clear(slot.isPresent)
+	clear(slot.samples)
 	b.nextIndex++
 	return encoded
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,7 +22,7 @@ const (
 	idCodeCount = math.MaxUint16 - 1
 )
 
-// layout is the immutable description of the frames of one output.
+// layout describes the frames of one output. It is immutable while they are served.
 type layout struct {
 	idCode   uint16
 	rate     int64
@@ -35,6 +36,10 @@ type layout struct {
 	emptyBody []byte
 	// configBodies lacks the frame types that the configuration does not fit.
 	configBodies map[c37118.FrameType][]byte
+	// fingerprint is a hash of all that gives the values of a data frame their meaning.
+	fingerprint uint64
+	// The frames that are sent before announcementEnd have configChangeStatus.
+	announcementEnd time.Time
 }
 
 func buildLayout(output *Output, groups []streamGroup) (*layout, error) {
@@ -51,6 +56,8 @@ func buildLayout(output *Output, groups []streamGroup) (*layout, error) {
 			len(groups), len(l.emptyBody), c37118.MaxBodyBytes)
 	}
 	l.assignIdentities()
+	l.assignNominalFrequencies()
+	l.fingerprint = l.computeFingerprint()
 	l.configBodies = map[c37118.FrameType][]byte{c37118.TypeConfig3: l.encodeConfig(c37118.TypeConfig3, c37118.Config3NameBytes)}
 	if body := l.encodeConfig(c37118.TypeConfig2, c37118.Config2NameBytes); len(body) <= c37118.MaxBodyBytes {
 		l.configBodies[c37118.TypeConfig1], l.configBodies[c37118.TypeConfig2] = body, body
@@ -89,6 +96,7 @@ func (l *layout) assignIdentities() {
 		nameCounts[s.config.Name]++
 		idCodeCounts[s.config.IDCode]++
 	}
+	finalNameCounts := map[string]int{}
 	for _, s := range l.stations {
 		if nameCounts[s.config.Name] > 1 {
 			s.config.Name = strings.TrimRight(s.directory, "/:")
@@ -99,27 +107,37 @@ func (l *layout) assignIdentities() {
 			}
 			idCodeCounts[s.config.IDCode] = 1
 		}
+		finalNameCounts[s.config.Name]++
+	}
+	for _, s := range l.stations {
+		if finalNameCounts[s.config.Name] > 1 {
+			s.config.Name += fmt.Sprint("#", s.config.IDCode)
+		}
 	}
 }
 
-// encodeConfig keeps the end of a long station name, which differs most between stations, and the start of a channel name.
+// encodeConfig shortens names to nameBytes. CFGCNT derives from the fingerprint, so that it also shows a change across a restart.
 func (l *layout) encodeConfig(frameType c37118.FrameType, nameBytes int) []byte {
-	truncateName := func(name *string) { *name = strings.ToValidUTF8((*name)[:min(len(*name), nameBytes)], "") }
-	config := c37118.Config{TimeBase: uint32(l.rate * ticksPerFrame), DataRate: int16(l.rate)}
-	for _, s := range l.stations {
-		encoded := s.config
-		encoded.Name = strings.ToValidUTF8(encoded.Name[max(len(encoded.Name)-nameBytes, 0):], "")
+	config := c37118.Config{TimeBase: uint32(l.rate * ticksPerFrame), DataRate: int16(l.rate), Stations: make([]c37118.Station, len(l.stations))}
+	var stationNames []*string
+	for index, s := range l.stations {
+		encoded := &config.Stations[index]
+		*encoded = s.config
+		encoded.ChangeCount = uint16(l.fingerprint)
 		encoded.Phasors, encoded.Analogs, encoded.Digitals = slices.Clone(encoded.Phasors), slices.Clone(encoded.Analogs), slices.Clone(encoded.Digitals)
+		var channelNames []*string
 		for index := range encoded.Phasors {
-			truncateName(&encoded.Phasors[index].Name)
+			channelNames = append(channelNames, &encoded.Phasors[index].Name)
 		}
 		for index := range encoded.Analogs {
-			truncateName(&encoded.Analogs[index].Name)
+			channelNames = append(channelNames, &encoded.Analogs[index].Name)
 		}
 		for index := range 16 * len(encoded.Digitals) {
-			truncateName(&encoded.Digitals[index/16][index%16])
+			channelNames = append(channelNames, &encoded.Digitals[index/16][index%16])
 		}
-		config.Stations = append(config.Stations, encoded)
+		shortenNames(channelNames, nameBytes, keepStart, keepEnd)
+		stationNames = append(stationNames, &encoded.Name)
 	}
+	shortenNames(stationNames, nameBytes, keepEnd, keepStart) // The end of a prefix differs most between stations.
 	return config.Encode(frameType)
 }

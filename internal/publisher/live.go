@@ -87,7 +87,7 @@ func (s *liveSource) applySubscription(ctx context.Context, columns *selection.B
 }
 
 func applyChanges(buffer *frameBuffer, columns *selection.Bindings[int], changes []series.Change) {
-	var slots []*frameSlot
+	var slots []slotTime
 	for _, change := range changes {
 		slots = slots[:0]
 		for _, timestamp := range change.Times {
@@ -101,9 +101,7 @@ func applyChanges(buffer *frameBuffer, columns *selection.Bindings[int], changes
 				buffer.removeInterval(*column, change.Interval)
 			}
 			for row, slot := range slots {
-				if slot != nil {
-					buffer.storeValue(slot, *column, change.Values[row*len(change.Streams)+index])
-				}
+				buffer.storeValue(slot, *column, change.Values[row*len(change.Streams)+index])
 			}
 		}
 	}

@@ -9,12 +9,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"sync"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -23,13 +21,14 @@ type Publisher struct {
 	connection *client.Client
 	// replay is nil for live frames.
 	replay    *Replay
+	history   History
 	logger    *slog.Logger
 	endpoints []*endpoint
 }
 
 // New selects the streams of outputs, which are a result of LoadOutputs. replay is nil for live frames.
-func New(ctx context.Context, connection *client.Client, outputs []Output, replay *Replay, logger *slog.Logger) (*Publisher, error) {
-	p := &Publisher{connection: connection, replay: replay, logger: logger}
+func New(ctx context.Context, connection *client.Client, outputs []Output, replay *Replay, history History, logger *slog.Logger) (*Publisher, error) {
+	p := &Publisher{connection: connection, replay: replay, history: history, logger: logger}
 	var replayed *series.Interval
 	if replay != nil {
 		replayed = &replay.Interval
@@ -43,19 +42,10 @@ func New(ctx context.Context, connection *client.Client, outputs []Output, repla
 		if err != nil {
 			return nil, served.output.describeError(index, err)
 		}
-		p.warnOfRates(served.layout)
+		served.layout.logWarnings(logger.With("id_code", served.output.IDCode))
 		p.endpoints = append(p.endpoints, served)
 	}
 	return p, nil
-}
-
-func (p *Publisher) warnOfRates(l *layout) {
-	for _, s := range l.stations {
-		if rate, isKnown := textformat.ParseFloat(s.tags["rate"]); isKnown && math.Mod(rate, float64(l.rate)) != 0 {
-			p.logger.Warn("a station will be flagged in some frames, because its rate is no multiple of that of the output",
-				"id_code", l.idCode, "station", s.directory, "station_rate", rate, "rate", l.rate)
-		}
-	}
 }
 
 // PrintLayouts prints the streams of each station, in the order of a data frame.
@@ -96,6 +86,7 @@ func (p *Publisher) Run(ctx context.Context) error {
 	progress := &replayProgress{finish: cancel, unfinished: map[*replaySource]bool{}}
 	for _, served := range p.endpoints {
 		logger := p.logger.With("id_code", served.output.IDCode)
+		p.history.recordLayout(served.output.Listen, served.layout)
 		if p.replay != nil {
 			source := &replaySource{Replay: *p.replay, layout: served.layout, connection: p.connection, progress: progress}
 			served.source, progress.unfinished[source] = source, true

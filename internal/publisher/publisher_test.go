@@ -60,8 +60,8 @@ func newStream(name string, tags map[string]string) series.Stream {
 func buildFleet(stationCount int) (groups []streamGroup) {
 	for index := range stationCount {
 		directory, tags := fmt.Sprintf("a-long-region-name/%d/", index), map[string]string{"station": "PMU", "id_code": "1", "unit": "rad"}
-		groups = append(groups, streamGroup{new(newStream(directory+"status", nil)), directory,
-			[]series.Stream{newStream(directory+"V.angle", tags), newStream(directory+"V.magnitude", map[string]string{"scale": "2"})}})
+		groups = append(groups, streamGroup{status: new(newStream(directory+"status", nil)), directory: directory,
+			channels: []series.Stream{newStream(directory+"V.angle", tags), newStream(directory+"V.magnitude", map[string]string{"scale": "2"})}})
 	}
 	return groups
 }
@@ -104,7 +104,7 @@ func TestFrameAssembly(t *testing.T) {
 		{Streams: streams[2:], Kind: series.IntervalDeleted, Interval: series.Interval{Start: 90e6, End: 110e6}},
 		{Streams: streams, Times: []int64{133e6}, Values: []float64{0.5, 5, 5}},
 	})
-	for _, expected := range []string{"[1 2 1]", "[2 4 2]", "[32768 6 3]", "[32772 8 NaN]", "[32768 10 5]", "[32768 NaN NaN]"} {
+	for _, expected := range []string{"[1 2 1]", "[2 4 2]", "[32768 6 3]", "[32772 8 NaN]", "[32768 10 -1.283185362815857]", "[32768 NaN NaN]"} {
 		frame := buffer.takeFrame(nil)
 		assert.Equal(t, expected, fmt.Sprint(config.AppendValues(nil, frame[14:])[:3]))
 	}

@@ -19,8 +19,9 @@ const (
 	// One query of a replay reads a second of data, or more at a high speed, up to maxReadValues at the rate of the output.
 	maxReadValues = 1 << 18
 	// A connection stays open for closeDelay after the last frame, so that a receiver can still confirm the configuration.
-	closeDelay = 2 * time.Second
-	minSpeed   = 0.001
+	closeDelay        = 2 * time.Second
+	drainPollInterval = 100 * time.Millisecond
+	minSpeed          = 0.001
 )
 
 var errReplayEnded = errors.New("the replay has ended")
@@ -66,6 +67,12 @@ func (s *replaySource) sendFrames(ctx context.Context, to *receiver) (err error)
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	// After the close, a command of the receiver would reset the connection, and discard the frames in its send buffer.
+	for countUnacknowledgedBytes(to.conn) > 0 {
+		if !task.System.Sleep(ctx, drainPollInterval) {
+			break
+		}
+	}
 	task.System.Sleep(ctx, closeDelay)
 	return errReplayEnded
 }
@@ -98,9 +105,7 @@ func (s *replaySource) fillBuffer(ctx context.Context, buffer *frameBuffer, endI
 			return err
 		}
 		for index, timestamp := range part.Data.Times {
-			if slot := buffer.findSlot(timestamp); slot != nil {
-				buffer.storeValue(slot, part.StreamIndex, part.Data.Values[index])
-			}
+			buffer.storeValue(buffer.findSlot(timestamp), part.StreamIndex, part.Data.Values[index])
 		}
 	}
 	return nil

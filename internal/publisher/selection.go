@@ -23,6 +23,10 @@ type streamGroup struct {
 	// directory is the name of status, or else of each channel, up to its last separator.
 	directory string
 	channels  []series.Stream
+	// omitted has the names of the discontinued channels.
+	omitted []string
+	// observedFrequency is the nominal frequency that the stored frequencies show, or 0.
+	observedFrequency float64
 }
 
 // selectStations returns the selected streams by station. replayed is nil for a live output.
@@ -46,7 +50,7 @@ func selectStations(ctx context.Context, connection *client.Client, output *Outp
 	for index := range groups {
 		groups[index].removeDiscontinuedChannels(activity)
 	}
-	return groups, nil
+	return groups, observeFrequencies(ctx, connection, groups, replayed)
 }
 
 // findStatusStreams returns nil for a stream without one. It refuses an ambiguous name, whose filler would be sent as valid.
@@ -68,13 +72,14 @@ func findStatusStreams(ctx context.Context, connection *client.Client, streams [
 	return statuses, nil
 }
 
-// measureActivity returns the end of each stream. In a replay, that is series.MinTime without a point in the interval, and otherwise 0.
+// measureActivity returns the time of the last point of each stream that is not in the future, and 0 in a replay.
+// It is series.MinTime without such a point, or without one in the replayed interval.
 func measureActivity(ctx context.Context, connection *client.Client, ids []series.StreamID, replayed *series.Interval) (map[series.StreamID]int64, error) {
 	activity := map[series.StreamID]int64{}
 	if replayed == nil {
-		ends, err := connection.NewExecutor().Reader.Ends(ctx, ids)
-		for index, end := range ends {
-			activity[ids[index]] = end
+		points, err := connection.NewExecutor().Reader.Nearest(ctx, ids, time.Now().Add(maxClockLead).UnixNano(), series.Backward)
+		for index, point := range points {
+			activity[ids[index]] = cmp.Or(point, &series.Point{Time: series.MinTime}).Time
 		}
 		return activity, err
 	}
@@ -123,6 +128,10 @@ func (g *streamGroup) removeDiscontinuedChannels(activity map[series.StreamID]in
 		stationEnd = max(stationEnd, activity[channel.ID])
 	}
 	g.channels = slices.DeleteFunc(g.channels, func(channel series.Stream) bool {
-		return uint64(stationEnd-activity[channel.ID]) > uint64(maxChannelLag)
+		hasEnded := uint64(stationEnd-activity[channel.ID]) > uint64(maxChannelLag)
+		if hasEnded {
+			g.omitted = append(g.omitted, channel.Name)
+		}
+		return hasEnded
 	})
 }

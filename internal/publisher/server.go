@@ -21,7 +21,7 @@ import (
 
 const (
 	maxReceiverCount = 64
-	// A connection is closed when it has no first command, or accepts no frame, for connectionTimeout.
+	// A connection is closed when it has no first command for connectionTimeout.
 	connectionTimeout = 30 * time.Second
 )
 
@@ -85,8 +85,8 @@ type receiver struct {
 }
 
 // writeFrames is safe for concurrent use, because a connection completes one write before the next.
+// It has no deadline: a replay waits for any receiver that TCP still reaches, and a live output limits the backlog.
 func (r *receiver) writeFrames(frames []byte) error {
-	_ = r.conn.SetWriteDeadline(time.Now().Add(connectionTimeout)) // Write reports a closed connection.
 	_, err := r.conn.Write(frames)
 	return err
 }

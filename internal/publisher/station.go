@@ -3,26 +3,18 @@ package publisher
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/query/quantity"
-	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
 
 const floatFormat = c37118.FormatFloatPhasors | c37118.FormatFloatAnalogs | c37118.FormatFloatFrequency
-
-var (
-	// The groups are the phasor, and then a magnitude, an angle, a real part and an imaginary part.
-	partPattern = regexp.MustCompile(`(?i)^(.*?)[._ ]?(?:(mag|magnitude)|(ang|angle)|(real)|(imaginary))$`)
-	// The groups are the prefix and the base unit.
-	phasorUnitPattern = regexp.MustCompile(`(?i)^(k?)([va])`)
-)
 
 // field is one value of a station in a data frame.
 type field struct {
@@ -31,6 +23,8 @@ type field struct {
 	kind   fieldKind
 	// The value that is sent is the stored one times multiplier, plus offset.
 	multiplier, offset float64
+	// isAngle makes it wrap to the range from -π to π.
+	isAngle bool
 	// position is the index of the first byte in the body of a data frame.
 	position int
 }
@@ -49,25 +43,31 @@ type station struct {
 	directory string
 	// fields is in the order of a data frame.
 	fields []field
-	tags   map[string]string
+	// tags has, for each key, the value of the first stream that has it.
+	tags map[string]string
+	// unidentifiedPhasors has the names of the pairs that are analog values, because they are neither volts nor amperes.
+	unidentifiedPhasors []string
+	// omittedChannels has the names of the selected streams that have ended.
+	omittedChannels []string
+	// hasDefaultFrequency says that nothing shows the nominal frequency.
+	hasDefaultFrequency bool
 }
 
 // describeStation assigns each channel a field. What is no phasor, frequency or digital word becomes an analog value.
 func describeStation(group streamGroup) (*station, error) {
-	s := &station{directory: group.directory, fields: []field{{kind: statusField}}}
+	s := &station{directory: group.directory, fields: []field{{kind: statusField}}, tags: map[string]string{}, omittedChannels: group.omitted}
 	if group.status != nil {
-		s.fields[0].stream, s.tags = *group.status, group.status.Tags
+		s.fields[0].stream = *group.status
+		maps.Copy(s.tags, group.status.Tags)
 	}
-	if len(group.channels) > 0 {
-		s.tags = group.channels[0].Tags
+	for _, stream := range slices.Backward(group.channels) {
+		maps.Copy(s.tags, stream.Tags)
 	}
-	s.config = c37118.Station{Format: floatFormat, NominalFrequency: 60, Latitude: parseCoordinate(s.tags["latitude"]), Longitude: parseCoordinate(s.tags["longitude"])}
-	if s.tags["nominal_frequency"] == "50" {
-		s.config.NominalFrequency = 50
-	}
+	s.config = c37118.Station{Format: floatFormat, NominalFrequency: cmp.Or(group.parseNominalFrequency(), group.observedFrequency),
+		Latitude: parseCoordinate(s.tags["latitude"]), Longitude: parseCoordinate(s.tags["longitude"])}
 	others := s.addPhasors(group.channels)
-	others = s.addFrequencyField(others, "Hz")
-	others = s.addFrequencyField(others, "Hz/s")
+	others = s.addFrequencyField(others, "frequency", "Hz")
+	others = s.addFrequencyField(others, "rocof", "Hz/s")
 	var digitals []field
 	for _, stream := range others {
 		if stream.Tags["kind"] == "digital" {
@@ -83,6 +83,7 @@ func describeStation(group streamGroup) (*station, error) {
 		s.config.Analogs = append(s.config.Analogs, c37118.Analog{Name: name, Scale: c37118.Scale{Multiplier: 1}, UserFactor: int32(factor)})
 		s.fields = append(s.fields, field{stream: stream, multiplier: 1})
 	}
+	s.distinguishChannelNames()
 	err := s.applyCalibrations()
 	s.fields = append(s.fields, digitals...)
 	return s, err
@@ -92,58 +93,9 @@ func (s *station) trimDirectory(stream series.Stream) string {
 	return strings.TrimPrefix(stream.BaseName(), s.directory)
 }
 
-// addPhasors adds the polar pairs among channels, or without any the rectangular ones, because a station has one form. It returns the other channels.
-func (s *station) addPhasors(channels []series.Stream) []series.Stream {
-	var names []string
-	parts := map[string]*[4]series.Stream{}
-	for _, stream := range channels {
-		match := partPattern.FindStringSubmatch(s.trimDirectory(stream))
-		if match == nil || stream.Tags["kind"] == "analog" {
-			continue
-		}
-		if parts[match[1]] == nil {
-			names, parts[match[1]] = append(names, match[1]), new([4]series.Stream)
-		}
-		parts[match[1]][slices.IndexFunc(match[2:], func(part string) bool { return part != "" })] = stream
-	}
-	for _, name := range names {
-		if pair := parts[name]; pair[0].Name != "" && angle.FindFullTurn(pair[1].Tags["unit"]) != 0 {
-			s.config.Format |= c37118.FormatPolar
-			s.addPhasor(name, pair[0], pair[1])
-		}
-	}
-	for _, name := range names {
-		if pair := parts[name]; s.config.Format&c37118.FormatPolar == 0 && pair[2].Name != "" && pair[3].Name != "" {
-			s.addPhasor(name, pair[2], pair[3])
-		}
-	}
-	isAdded := map[series.StreamID]bool{}
-	for _, added := range s.fields {
-		isAdded[added.stream.ID] = true
-	}
-	return slices.DeleteFunc(slices.Clone(channels), func(stream series.Stream) bool { return isAdded[stream.ID] })
-}
-
-// addPhasor converts the parts to volts or amperes, and radians.
-func (s *station) addPhasor(name string, first, second series.Stream) {
-	isCurrent := first.Tags["quantity"] == "current"
-	for _, part := range []series.Stream{first, second} {
-		multiplier := 1.0
-		if fullTurn := angle.FindFullTurn(part.Tags["unit"]); fullTurn != 0 {
-			multiplier = angle.RadiansPerTurn / fullTurn
-		} else if unit := phasorUnitPattern.FindStringSubmatch(part.Tags["unit"]); unit != nil {
-			if isCurrent = strings.EqualFold(unit[2], "A"); unit[1] != "" {
-				multiplier = 1000
-			}
-		}
-		s.fields = append(s.fields, field{stream: part, multiplier: multiplier})
-	}
-	s.config.Phasors = append(s.config.Phasors, c37118.Phasor{Name: cmp.Or(first.Tags["channel"], name), IsCurrent: isCurrent, Scale: c37118.Scale{Multiplier: 1}})
-}
-
-// addFrequencyField adds the first of channels that has unit, and returns the others.
-func (s *station) addFrequencyField(channels []series.Stream, unit string) []series.Stream {
-	index := slices.IndexFunc(channels, func(stream series.Stream) bool { return stream.Tags["unit"] == unit && stream.Tags["kind"] != "analog" })
+// addFrequencyField adds the channel that findFrequencyChannel selects, and returns the others.
+func (s *station) addFrequencyField(channels []series.Stream, kind, unit string) []series.Stream {
+	index := findFrequencyChannel(channels, kind, unit)
 	if index < 0 {
 		s.fields = append(s.fields, field{})
 		return channels
@@ -152,16 +104,28 @@ func (s *station) addFrequencyField(channels []series.Stream, unit string) []ser
 	return slices.Delete(channels, index, index+1)
 }
 
-// applyCalibrations makes the fields apply the factors of the tags, because CFG-2 has none for floats.
+// applyCalibrations makes the fields apply the factors of the tags, because CFG-2 has none for floats, and no side of a transformer.
 func (s *station) applyCalibrations() error {
-	for index := range s.fields[1:] {
-		calibrated := &s.fields[1+index]
+	for index := 1; index < len(s.fields); index++ {
+		calibrated := &s.fields[index]
+		tags := calibrated.stream.Tags
 		multiplier, offset, err := quantity.FindLinearCalibration(calibrated.stream)
 		if err != nil {
 			return fmt.Errorf("stream %q has the tags scale=%q, offset=%q and angle_offset=%q, expected finite numbers, and no angle_offset on a rectangular part",
-				calibrated.stream.Name, calibrated.stream.Tags["scale"], calibrated.stream.Tags["offset"], calibrated.stream.Tags["angle_offset"])
+				calibrated.stream.Name, tags["scale"], tags["offset"], tags["angle_offset"])
+		}
+		if _, _, isElectrical := parseElectricalUnit(tags["unit"]); isElectrical || index <= 2*len(s.config.Phasors) {
+			ratio := quantity.FindPrimaryRatio(calibrated.stream)
+			if ratio == 0 {
+				return fmt.Errorf("stream %q has the tags side=secondary and ratio=%q, expected a positive ratio, because a receiver takes its values for primary ones",
+					calibrated.stream.Name, tags["ratio"])
+			}
+			calibrated.multiplier *= ratio
 		}
 		calibrated.multiplier, calibrated.offset = calibrated.multiplier*multiplier, calibrated.multiplier*offset
+		if magnitude := &s.fields[index-1]; calibrated.isAngle && magnitude.multiplier < 0 { // A negative scale reverses the phasor.
+			magnitude.multiplier, magnitude.offset, calibrated.offset = -magnitude.multiplier, -magnitude.offset, calibrated.offset+math.Pi
+		}
 	}
 	return nil
 }

@@ -160,6 +160,29 @@ func (f *fixture) testReplay(t *testing.T) {
 	})
 }
 
+// testDeclarations has an untagged 50 Hz station, whose last frequency is filler, and is followed by one in the future.
+func (f *fixture) testDeclarations(t *testing.T) {
+	streams := []series.Stream{newStream("live/declared/F", "unit", "Hz"), newStream("live/declared/I_MAG", "unit", "mA"), newStream("live/declared/I_ANG", "unit", "deg")}
+	now := time.Now().UnixNano()
+	for index, points := range []series.Points{
+		{Times: []int64{now - 1e9, now, now + int64(24*time.Hour)}, Values: []float64{50.01, 0, 60}},
+		{Times: []int64{now}, Values: []float64{2500}}, {Times: []int64{now}, Values: []float64{350}},
+	} {
+		set, err := f.writer.NewStreamSet(streams[index : index+1])
+		require.NoError(t, err)
+		_, err = set.Write(t.Context(), points.Times, points.Values)
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.writer.Flush(t.Context()))
+	address := testport.ReserveAddress(t)
+	publish := f.startCommand(t, "publish", writeFile(t, fmt.Sprintf("[[output]]\nid_code = 7\nlisten = %q\nrate = 10\nprefixes = ['live/declared/']\n", address)))
+	station := connectReceiver(t, address, 7).readConfig().Stations[0]
+	assert.Equal(t, 50.0, station.NominalFrequency)
+	require.Len(t, station.Phasors, 1)
+	assert.True(t, station.Phasors[0].IsCurrent)
+	publish.terminate(t)
+}
+
 func decodeWithTshark(t *testing.T, frames []c37118.Frame) string {
 	if _, err := exec.LookPath("tshark"); err != nil {
 		t.Skip("tshark is not installed")
@@ -241,4 +264,5 @@ func (f *fixture) testLive(t *testing.T) {
 	reload(strings.Replace(content, "live/", "live/two/", 1), "was reloaded")
 	require.Len(t, connectReceiver(t, address, 7).readConfig().Stations, 1)
 	publish.terminate(t)
+	t.Run("declarations", f.testDeclarations)
 }

@@ -47,7 +47,7 @@ var operators = map[token.Token]func(left, right float64) float64{
 }
 
 var (
-	electricalUnitPattern = regexp.MustCompile(`^([mkKM]?)(?i:(v|a)(?:olts?|mps?|mperes?)? ?(?:rms)?)$`)
+	electricalUnitPattern = regexp.MustCompile(`^([uµmkKMG]?)(?i:(v|a)(?:olts?|mps?|mperes?)? ?(?:rms)?)$`)
 	prefixFactors         = map[string]float64{"u": 1e-6, "µ": 1e-6, "m": 1e-3, "": 1, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9}
 )
 

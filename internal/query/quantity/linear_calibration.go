@@ -19,3 +19,17 @@ func FindLinearCalibration(stream series.Stream) (multiplier, offset float64, _ 
 	}
 	return 1, -calibration.angleOffset * fullTurn / angle.RadiansPerTurn, nil
 }
+
+// FindPrimaryRatio returns the factor from the values of stream to the primary side of its transformer, or 0 if that is unknown.
+func FindPrimaryRatio(stream series.Stream) float64 {
+	if stated := parseSide(stream); stated.isSecondary {
+		return stated.ratio
+	}
+	return 1
+}
+
+// ParseElectricalUnit returns the size of unit in volts or amperes, or false for a unit of anything else.
+func ParseElectricalUnit(unit string) (factor float64, isCurrent, isElectrical bool) {
+	base, factor := splitUnit(unit)
+	return factor, base == "A", base == "A" || base == "V"
+}
