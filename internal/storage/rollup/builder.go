@@ -2,9 +2,18 @@ package rollup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/series"
+)
+
+// A rollup ends at an outage, so that the points of a backfill get their own, and are part of the statistics. That is a gap of at least minOutage
+// and outagePeriods of the rollup's mean period. minPointsBeforeOutage keeps the rollups of an irregular stream smaller than its points.
+const (
+	minOutage             = int64(time.Second)
+	outagePeriods         = 8
+	minPointsBeforeOutage = 16
 )
 
 // Flags holds the times that a status stream flags. They are compressed, because a device can flag all of its frames.
@@ -82,10 +91,34 @@ func (b *Builder) AddPoints(points series.Points) error {
 			}
 		}
 		count, _ := slices.BinarySearch(points.Times, b.end)
-		b.extendRollup(points.Slice(0, count))
+		if outage := b.findOutage(points.Times[:count]); outage < count {
+			count, b.end = outage, points.Times[outage]
+		}
+		if count > 0 {
+			b.extendRollup(points.Slice(0, count))
+		}
 		points = points.Slice(count, len(points.Times))
 	}
 	return nil
+}
+
+// findOutage returns the index of the first of times that follows an outage in the current rollup, or their number.
+func (b *Builder) findOutage(times []int64) int {
+	if b.stored != nil || b.Width <= minOutage {
+		return len(times)
+	}
+	first, previous := b.current.First, b.current.Last
+	if b.current.Count == 0 {
+		first = times[0]
+	}
+	for index, time := range times {
+		count := int64(b.current.Count) + int64(index)
+		if gap := time - previous; count >= minPointsBeforeOutage && gap >= minOutage && gap/outagePeriods >= (previous-first)/(count-1) {
+			return index
+		}
+		previous = time
+	}
+	return len(times)
 }
 
 func (b *Builder) startRollup(first int64) (err error) {

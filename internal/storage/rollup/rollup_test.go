@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +45,35 @@ func TestCompareWords(t *testing.T) {
 			require.Equal(t, expected, actual, "%s, addsDigests=%t", name, addsDigests)
 		}
 	}
+}
+
+func TestBackfillOfAnOutageGetsItsOwnRollup(t *testing.T) {
+	var stored []Rollup
+	template := Builder{Width: int64(time.Minute), Emit: func(next *Rollup) { stored = append(stored, *next) }}
+	template.FindStored = func(interval series.Interval) (found *Rollup, _ error) {
+		for _, kept := range stored {
+			if kept.Last >= interval.Start && kept.First < interval.End && (found == nil || kept.First < found.First) {
+				found = &kept
+			}
+		}
+		return found, nil
+	}
+	// expireSeconds adds 10 points for each of seconds.
+	expireSeconds := func(seconds ...int64) []series.Interval {
+		builder := template
+		var points series.Points
+		for index := range int64(10 * len(seconds)) {
+			points.Times, points.Values = append(points.Times, seconds[index/10]*1e9+index%10*1e8), append(points.Values, 1)
+		}
+		for _, part := range []series.Points{points.Slice(0, 20), points.Slice(20, len(points.Times))} {
+			require.NoError(t, builder.AddPoints(part))
+		}
+		builder.Finish()
+		return builder.Expired
+	}
+	require.Len(t, expireSeconds(0, 1, 20, 21, 40, 41), 1)
+	require.Len(t, stored, 3)
+	require.Equal(t, []series.Interval{{Start: 10e9, End: 30.9e9 + 1}}, expireSeconds(10, 11, 20, 21, 30), "the second rollup is repeated")
+	require.Equal(t, []uint64{20, 10}, []uint64{stored[3].Count, stored[4].Count})
+	require.Len(t, stored, 5)
 }

@@ -6,6 +6,7 @@
 
 **Fix.** It deletes such points only if they have the rollup's first and last time, count, largest gap and statistics. Any others stay as points until the statistics expire, so `raw` returns them, and windows report them.
 A node remembers up to which time a stream has only such points, and checks that against the change history. Otherwise each step would read them again, and a long correction would stop the stream's expiry.
+A rollup also ends at a gap of at least 1 s and 8 periods, so the backfill of an outage, as in the reported case, becomes a rollup of its own and is in the windows. Ending at every lost frame would double the size of windows of 1 s at a loss of 1% (calculated).
 
 | Rejected | Reason |
 | --- | --- |
@@ -14,4 +15,4 @@ A node remembers up to which time a stream has only such points, and checks that
 
 **Cost.** The late points keep their space, and a node reads them once after each start. The preview of a rule counts them as deleted. No format changes.
 
-**Tests.** `TestLatePointsInRollupsStayUnlessTheyRepeatThem`, and `TestRollupsMatchTheModel`, whose model had discarded them too.
+**Tests.** `TestBackfillOfAnOutageGetsItsOwnRollup`, `TestLatePointsInRollupsStayUnlessTheyRepeatThem`, and `TestRollupsMatchTheModel`, whose model had discarded them too.
