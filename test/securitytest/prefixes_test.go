@@ -259,7 +259,13 @@ func checkStatusTags(t *testing.T, s *session, linked series.Stream) {
 		s.requireStatus(t, expected, "PATCH /v1/streams?stream=grid/sub7/tagged", `{"tags": `+tags+`}`)
 		s.requireStatus(t, expected, "POST /v1/write", `{"streams": [{"name": "grid/sub7/created", "tags": `+tags+`, "times": [1], "values": [1]}]}`)
 	}
-	s.requireStatus(t, 200, "PATCH /v1/streams?stream="+linked.Name, `{"tags": {"bay": "3"}}`)
+	for _, value := range []string{`"none"`, `null`, `"grid/sub7/guess"`} {
+		for _, selection := range []string{"stream=" + linked.Name, "stream=grid/sub7/tagged&stream=" + linked.Name} {
+			s.requireStatus(t, 403, "PATCH /v1/streams?"+selection, `{"tags": {"refused": "yes", "status_stream": `+value+`}}`)
+		}
+	}
+	require.NotContains(t, s.requireStatus(t, 200, "GET /v1/streams", ""), `"refused"`)
+	s.requireStatus(t, 200, "PATCH /v1/streams?stream="+linked.Name, `{"tags": {"bay": "3", "unit": "V"}}`)
 	s.requireStatus(t, 200, "DELETE /v1/streams?stream="+linked.Name, "")
 }
 

@@ -118,9 +118,46 @@ func (p Prefixes) CheckWrite(stream series.Stream) error {
 	}
 	if column := stream.Tags[statusname.ColumnTag]; column != "" && err == nil {
 		err = p.CheckChange(series.Named(stream.BaseName() + "/" + column))
+		if err == nil { // The token would read the column, and an expiry the status stream that precedes it.
+			err = p.CheckName(getFirstStatusName(stream))
+		}
 	}
 	if err != nil {
 		return series.AsError(err).WithPrefix("the tags of %.256q select a status stream", stream.Name)
 	}
 	return nil
+}
+
+// getFirstStatusName returns the name of the preferred status stream of stream, or its own if it has none.
+func getFirstStatusName(stream series.Stream) string {
+	switch name := stream.Tags["status_stream"]; name {
+	case statusname.None:
+		return stream.Name
+	case "":
+		prefix, lastPart := statusname.GetFirstCandidate(stream.BaseName(), stream.Tags["unit"])
+		return prefix + lastPart
+	default:
+		return name
+	}
+}
+
+// AffectsStatusStream reports whether changes of tags can give a stream another status stream.
+func AffectsStatusStream(changes map[string]string) bool {
+	return slices.ContainsFunc([]string{"status_stream", statusname.ColumnTag, "unit"}, func(key string) bool {
+		_, isChanged := changes[key]
+		return isChanged
+	})
+}
+
+// CheckTagUpdate refuses to replace a status stream outside p, whoever has chosen it. The kept statistics of stored
+// can have its flags, and a query tells whether they agree with the words of the present status stream.
+func (p Prefixes) CheckTagUpdate(stored, updated series.Stream) error {
+	name := getFirstStatusName(stored)
+	if len(p) == 0 || name == getFirstStatusName(updated) && stored.Tags[statusname.ColumnTag] == updated.Tags[statusname.ColumnTag] {
+		return nil
+	}
+	if err := p.CheckChange(series.Named(name)); err != nil {
+		return series.AsError(err).WithPrefix("the update replaces the status stream of %.256q", stored.Name)
+	}
+	return p.CheckWrite(updated)
 }

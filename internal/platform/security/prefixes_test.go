@@ -121,3 +121,25 @@ func TestMalformedDelegationIsRefused(t *testing.T) {
 		require.True(t, series.HasCode(err, series.CodeForbidden), "%q", texts)
 	}
 }
+
+func TestHiddenStatusStreamIsNeverReplaced(t *testing.T) {
+	prefixes := Prefixes{"grid/sub7/"}
+	makeStream := func(tags map[string]string) series.Stream {
+		return series.Stream{ID: series.IDFromName("grid/sub7/V"), Name: "grid/sub7/V", Tags: tags}
+	}
+	type tags = map[string]string
+	for _, test := range []struct {
+		stored, changes tags
+		isPermitted     bool
+	}{
+		{nil, tags{"status_stream": "grid/sub7/other", "unit": "V"}, true}, {tags{"status_stream": "none"}, tags{"status_stream": ""}, true},
+		{tags{"status_stream": "grid/sub8/status"}, tags{"unit": "V"}, true}, {tags{"status_stream": "grid/sub8/status"}, tags{"status_stream": ""}, false},
+		// This unit makes grid/status the status stream.
+		{tags{"unit": "/V"}, tags{"unit": "V"}, false}, {tags{"unit": "/V"}, tags{"status_column": "Status"}, false},
+		{tags{"status_column": "Status"}, tags{"unit": "/V"}, false},
+	} {
+		err := prefixes.CheckTagUpdate(makeStream(test.stored), makeStream(series.ApplyTagChanges(test.stored, test.changes)))
+		require.Equal(t, test.isPermitted, err == nil, "%v returned %v", test, err)
+	}
+	require.Error(t, prefixes.CheckWrite(makeStream(tags{"unit": "/V", "status_column": "Status"})))
+}

@@ -44,6 +44,18 @@ func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind, streams []*pb.S
 	return err
 }
 
+// CheckTagUpdate is security.Prefixes.CheckTagUpdate for the caller.
+func (a *WriteAuthorizer) CheckTagUpdate(stored, updated series.Stream) error {
+	prefixes, err := a.Caller.FindReadablePrefixes(security.ScopeWrite)
+	if err == nil {
+		err = prefixes.CheckTagUpdate(stored, updated)
+	}
+	if err != nil {
+		a.Log.RecordRefusal(a.Caller, "mutation "+pb.Mutation_KIND_UPDATE_TAGS.String(), err)
+	}
+	return err
+}
+
 // CheckRequestMarks refuses a token, because a forged mark would make an owner skip the writes of another client. Only gateways send marks.
 func (a *WriteAuthorizer) CheckRequestMarks() error {
 	if !a.Caller.HasToken() {

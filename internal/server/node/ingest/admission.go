@@ -63,6 +63,9 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 	if err := s.resolveOutcomes(ctx, mayBlock); err != nil {
 		return err
 	}
+	if err := s.completeTagChecks(ctx, mayBlock); err != nil {
+		return err
+	}
 	if err := s.waitForAudit(ctx, mayBlock); err != nil {
 		return err
 	}

@@ -5,12 +5,15 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/series"
 )
 
 // Authorizer checks and audits the mutations of one connection.
 type Authorizer interface {
 	// CheckPermission does not block. Its result must be constant, because it is called once for each layout and kind.
 	CheckPermission(_ pb.Mutation_Kind, streams []*pb.Stream) error
+	// CheckTagUpdate follows CheckPermission, with the stream before and after the update. It does not block.
+	CheckTagUpdate(stored, updated series.Stream) error
 	// CheckRequestMarks refuses a caller that may not state the identity of an HTTP request. It does not block.
 	CheckRequestMarks() error
 	// RecordMutation receives each valid mutation that is not a write of points. An error refuses it.
@@ -25,6 +28,8 @@ var Unrestricted Authorizer = unrestricted{}
 type unrestricted struct{}
 
 func (unrestricted) CheckPermission(pb.Mutation_Kind, []*pb.Stream) error { return nil }
+
+func (unrestricted) CheckTagUpdate(_, _ series.Stream) error { return nil }
 
 func (unrestricted) CheckRequestMarks() error { return nil }
 

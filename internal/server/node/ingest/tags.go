@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -32,9 +33,6 @@ func (s *session) admitTagUpdates(ctx context.Context) error {
 	for ; count < len(s.pending) && s.pending[count].needsTagCheck() && len(ids) < maxCheckedStreams; count++ {
 		ids = append(ids, s.pending[count].layout.ids...)
 	}
-	// The read of a stream applies all of its unflushed updates, so it must not be repeated for each further one.
-	slices.SortFunc(ids, func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) })
-	ids = slices.Compact(ids)
 	s.sequencer.beginTagCheck(s.source, ids)
 	defer s.sequencer.endTagCheck(s.source)
 	if err := s.checkTagUpdates(ctx, s.pending[:count], ids); err != nil {
@@ -58,16 +56,14 @@ func (s *session) checkTagUpdates(ctx context.Context, updates []pendingMutation
 	if err := s.sequencer.waitForCommits(ctx, s.source); err != nil {
 		return err
 	}
-	described, err := s.sequencer.config.DescribeStreams(ctx, ids)
+	streams, err := s.describeDistinctStreams(ctx, ids)
 	if err != nil {
-		return series.AsError(err)
+		return err
 	}
-	streams := map[series.StreamID]series.Stream{}
-	for index, stream := range described {
-		if stream == nil {
-			return series.Errorf(series.CodeNotFound, "stream %s does not exist", ids[index])
+	for _, id := range ids {
+		if _, exists := streams[id]; !exists {
+			return series.Errorf(series.CodeNotFound, "stream %s does not exist", id)
 		}
-		streams[ids[index]] = *stream
 	}
 	for _, update := range updates {
 		for column, id := range update.layout.ids {
@@ -77,7 +73,7 @@ func (s *session) checkTagUpdates(ctx context.Context, updates []pendingMutation
 					return err
 				}
 			}
-			if streams[id], err = streams[id].UpdateTags(changes); err != nil {
+			if streams[id], err = s.applyTagUpdate(streams[id], update.layout.streams[column].Name, changes); err != nil {
 				return err
 			}
 		}
@@ -87,6 +83,34 @@ func (s *session) checkTagUpdates(ctx context.Context, updates []pendingMutation
 	}
 	s.receivedAt = s.scheduler.Now() // The wait says nothing about the load of this node.
 	return nil
+}
+
+// describeDistinctStreams omits the streams that do not exist. It reads each once, because a read applies all unflushed updates of its tags.
+func (s *session) describeDistinctStreams(ctx context.Context, ids []series.StreamID) (map[series.StreamID]series.Stream, error) {
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) }))
+	described, err := s.sequencer.config.DescribeStreams(ctx, ids)
+	if err != nil {
+		return nil, series.AsError(err)
+	}
+	streams := make(map[series.StreamID]series.Stream, len(ids))
+	for index, stream := range described {
+		if stream != nil {
+			streams[ids[index]] = *stream
+		}
+	}
+	return streams, nil
+}
+
+// applyTagUpdate fails if the caller may not make the update. It first compares name, that of the request, because the other errors reveal stored.
+func (s *session) applyTagUpdate(stored series.Stream, name string, changes map[string]string) (series.Stream, error) {
+	if err := ownids.CheckName(series.Stream{ID: stored.ID, Name: name}, stored.BaseName()); err != nil {
+		return stored, err
+	}
+	updated, err := stored.UpdateTags(changes)
+	if err != nil {
+		return stored, err
+	}
+	return updated, s.authorizer.CheckTagUpdate(stored, updated)
 }
 
 func checkNoTagIsReplaced(stream series.Stream, changes map[string]string) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
@@ -102,5 +103,21 @@ func TestCallWithoutACallerIsRefused(t *testing.T) {
 	_, deletionsError := service.ListDeletions(t.Context(), &pb.ListDeletionsRequest{Ranges: ranges})
 	for _, err := range []error{queryError, streamsError, deletionsError} {
 		require.True(t, series.HasCode(err, series.CodeForbidden), "%v", err)
+	}
+}
+
+func TestStreamInNoPrefixIsNotServedAsEmpty(t *testing.T) {
+	f, points := newFixture(t), series.Points{Times: []int64{1}, Values: []float64{2}}
+	suffix := "@" + series.IDFromName("a/captured").String()
+	var unnamed memtable.Buffer
+	unnamed.Append(points.Times, points.Values)
+	f.state.Deltas[series.IDFromName("a/unnamed")] = []memtable.Delta{unnamed.Take()}
+	service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, singleOwner{})
+	ctx := security.WithCaller(t.Context(), security.Caller{Prefixes: security.Prefixes{"a/", "b/"}})
+	for _, id := range []series.StreamID{f.write(series.Named("b/x"+suffix+suffix), points), series.IDFromName("a/unnamed")} {
+		_, err := service.Query(ctx, &pb.QueryRequest{
+			Targets: []*pb.QueryRequest_Target{{Stream: id[:], Interval: pb.NewInterval(series.AllTime)}}, Kind: &pb.QueryRequest_Raw_{Raw: new(pb.QueryRequest_Raw)},
+		})
+		require.ErrorContains(t, err, "belongs to no prefix")
 	}
 }

@@ -80,6 +80,9 @@ func (r restrictedSource) isVisible(ctx context.Context, target treeread.Target,
 		if stream, err = reader.Stream(ctx); err != nil && !series.HasCode(err, series.CodeNotFound) {
 			return false, err
 		}
+		if err == nil && stream.Name == "" { // Its rightful reader must not take it for empty.
+			return false, series.Errorf(series.CodeForbidden, "stream %s has lost its name, so it belongs to no prefix until it is written again", target.ID)
+		}
 	}
 	switch {
 	case security.MayBeForged(stream.Name): // The caller may be the rightful reader, to whom the stream must not seem empty.
