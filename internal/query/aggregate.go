@@ -111,7 +111,7 @@ func aggregateValues(rowTime int64, values []float64, fullTurn float64) series.A
 		result.Min, result.Max = slices.Min(values), slices.Max(values)
 	}
 	result.Mean = min(max(computeMean(values), result.Min), result.Max)
-	result.Median, result.Spread = findMedian(values), result.Max-result.Min
+	result.Median, result.Spread = quantity.FindMedian(values), result.Max-result.Min
 	for _, value := range []*float64{&result.Min, &result.Mean, &result.Median, &result.Max} {
 		if isWrapped && *value > rangeStart+fullTurn {
 			*value -= fullTurn
@@ -149,36 +149,6 @@ func unwrapAlongShortestArc(angles []float64, rangeStart, fullTurn float64) {
 	for index := range arcStart {
 		angles[index] += fullTurn
 	}
-}
-
-// findMedian reorders values. Of an even number, it returns the mean of the two in the middle.
-func findMedian(values []float64) float64 {
-	middle := len(values) / 2
-	for low, high := 0, len(values)-1; low < high; { // Quickselect is five times faster than a sort of 2,000 values.
-		first, second, third := values[low], values[(low+high)/2], values[high]
-		pivot, left, right := max(min(first, second), min(max(first, second), third)), low, high
-		for left <= right {
-			for values[left] < pivot {
-				left++
-			}
-			for values[right] > pivot {
-				right--
-			}
-			if left <= right {
-				values[left], values[right], left, right = values[right], values[left], left+1, right-1
-			}
-		}
-		if right < middle {
-			low = left
-		}
-		if middle < left {
-			high = right
-		}
-	}
-	if len(values)%2 == 1 {
-		return values[middle]
-	}
-	return slices.Max(values[:middle])/2 + values[middle]/2
 }
 
 // windowAggregate combines the windows of several streams.
@@ -220,7 +190,7 @@ func (e *Executor) aggregateWindows(ctx context.Context, parts iter.Seq2[windowP
 	aggregates := make([]series.Aggregate, len(starts))
 	return aggregates, admission.RunBulk(ctx, len(starts), func(_ context.Context, index int) error {
 		total := byStart[starts[index]]
-		total.Median, total.Spread = findMedian(total.means), total.Max-total.Min
+		total.Median, total.Spread = quantity.FindMedian(total.means), total.Max-total.Min
 		aggregates[index] = total.Aggregate
 		return nil
 	})

@@ -5,7 +5,9 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -15,6 +17,8 @@ const (
 	// eventExcursionBytes covers an excursion and its series.EventStream. Memory is reserved for eventExcursionStep at a time.
 	eventExcursionBytes = 192
 	eventExcursionStep  = 8192
+	// maxMomentaryDuration is the time for which a value can be near 0 during a fault and a reclosure.
+	maxMomentaryDuration = uint64(3 * time.Second)
 )
 
 type foundExcursion struct {
@@ -47,13 +51,34 @@ func (e *Executor) FindEvents(ctx context.Context, plan *Plan) ([]series.Event, 
 }
 
 // groupEvents takes the excursions in the order of their streams, which decides ties.
-func groupEvents(found []foundExcursion, streams []series.Stream, search *series.EventSearch) (events []series.Event) {
+// An interruption would join all excursions during it, so it shares an event only with interruptions that start at about its time.
+func groupEvents(found []foundExcursion, streams []series.Stream, search *series.EventSearch) []series.Event {
 	slices.SortStableFunc(found, func(left, right foundExcursion) int { return cmp.Compare(left.First, right.First) })
+	var interruptions []foundExcursion
+	found = slices.DeleteFunc(found, func(excursion foundExcursion) bool {
+		isRemoved := isInterruption(excursion, search)
+		if isRemoved {
+			interruptions = append(interruptions, excursion)
+		}
+		return isRemoved
+	})
+	events := slices.Concat(groupOverlaps(found, streams, search, math.MaxUint64), groupOverlaps(interruptions, streams, search, maxMomentaryDuration))
+	slices.SortStableFunc(events, func(left, right series.Event) int { return cmp.Compare(left.Start, right.Start) })
+	return events
+}
+
+func isInterruption(excursion foundExcursion, search *series.EventSearch) bool {
+	return search.Threshold.Below && uint64(excursion.Last-excursion.First) > maxMomentaryDuration &&
+		quantity.IsSwitchedOff(excursion.Extreme, selectReference(excursion, search))
+}
+
+// groupOverlaps joins the excursions of found, which is sorted, whose first maxLinkDuration nanoseconds overlap.
+func groupOverlaps(found []foundExcursion, streams []series.Stream, search *series.EventSearch, maxLinkDuration uint64) (events []series.Event) {
 	for len(found) > 0 {
 		event, positions := series.Event{Interval: series.Interval{Start: found[0].First, End: found[0].Last + 1}}, map[int]int{}
-		for ; len(found) > 0 && found[0].First < event.End; found = found[1:] {
+		for linkEnd := event.Start; len(found) > 0 && found[0].First <= linkEnd; found = found[1:] {
 			next := found[0]
-			event.End = max(event.End, next.Last+1)
+			event.End, linkEnd = max(event.End, next.Last+1), max(linkEnd, next.First+int64(min(uint64(next.Last-next.First), maxLinkDuration)))
 			added := series.EventStream{Stream: streams[next.streamIndex], Excursion: next.Excursion, Nominal: next.nominal, Depth: measureDepth(next, search)}
 			position, isListed := positions[next.streamIndex]
 			if !isListed {
@@ -77,12 +102,17 @@ func groupEvents(found []foundExcursion, streams []series.Stream, search *series
 	return events
 }
 
+// selectReference returns the value from which the depth of excursion is measured.
+func selectReference(excursion foundExcursion, search *series.EventSearch) float64 {
+	if search.Base == series.BaseOne && !math.IsInf(search.Threshold.Value, 0) {
+		return search.Threshold.Value
+	}
+	return excursion.nominal
+}
+
 // measureDepth is negative for an excursion that stays on the other side of its nominal value.
 func measureDepth(excursion foundExcursion, search *series.EventSearch) float64 {
-	reference := excursion.nominal
-	if search.Base == series.BaseOne && !math.IsInf(search.Threshold.Value, 0) {
-		reference = search.Threshold.Value
-	}
+	reference := selectReference(excursion, search)
 	depth := (excursion.Extreme - reference) / cmp.Or(math.Abs(reference), 1)
 	if search.Threshold.Below {
 		return -depth

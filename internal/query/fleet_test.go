@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/formernames"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/internal/query/source"
 	"github.com/phasordb/phasordb/series"
 )
@@ -24,7 +25,7 @@ func TestMedianEqualsThatOfASort(t *testing.T) {
 			values[index] = float64(random.IntN(distinctCount))
 		}
 		sorted := slices.Sorted(slices.Values(values))
-		require.Equal(t, (sorted[len(sorted)/2]+sorted[(len(sorted)-1)/2])/2, findMedian(values), sorted)
+		require.Equal(t, (sorted[len(sorted)/2]+sorted[(len(sorted)-1)/2])/2, quantity.FindMedian(values), sorted)
 	}
 }
 

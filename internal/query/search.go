@@ -32,7 +32,7 @@ func (e *Executor) Search(ctx context.Context, plan *Plan) (result Result[series
 	switch plan.Search.Base {
 	case series.BaseMedian:
 		search.EstimatesNominals = true
-		err = e.ReserveMemory(ctx, len(data.quantities)*quantity.NominalWindowCount*windowBytes)
+		err = e.ReserveMemory(ctx, quantity.EstimateMedianMemory(ctx, len(data.quantities)))
 	case series.BaseNominalTag:
 		search.Nominals, err = parseNominals(data.streams)
 	case series.BaseOne:
@@ -97,7 +97,7 @@ func (e *Executor) ScanExcursions(ctx context.Context, ids []series.StreamID, in
 }
 
 // selectCalibrated returns the calibrated values of the selected streams.
-// Where the filter of a search selects both parts of a rectangular phasor, its magnitude replaces them.
+// Where the filter of a search selects both parts of a rectangular phasor, its magnitude replaces them, and the polar one if that is selected too.
 func (e *Executor) selectCalibrated(ctx context.Context, plan *Plan) (quantities []*quantity.Quantity, _ error) {
 	streams, err := e.selectCalibratedStreams(ctx, plan)
 	if err != nil {
@@ -112,15 +112,30 @@ func (e *Executor) selectCalibrated(ctx context.Context, plan *Plan) (quantities
 			indexByOtherPart[otherName] = index
 		}
 	}
+	polarByName := map[string]*series.Stream{} // It has the name of the magnitude of each rectangular phasor.
+	for _, stream := range streams {
+		if _, isPart := indexByOtherPart[stream.BaseName()]; isPart {
+			polarByName[quantity.GetMagnitudeName(stream)] = nil
+		}
+	}
+	for index, stream := range streams {
+		if other, isPolar := polarByName[stream.BaseName()]; other != nil {
+			return nil, invalidf("both %q and %q can be the magnitude of a rectangular phasor; narrow the selection", other.Name, stream.Name)
+		} else if isPolar {
+			polarByName[stream.BaseName()] = &streams[index]
+		}
+	}
 	for index, stream := range streams {
 		var calibrated *quantity.Quantity
 		switch otherIndex, isPart := indexByOtherPart[stream.BaseName()]; {
+		case polarByName[stream.BaseName()] != nil:
+			continue
 		case !isPart:
 			calibrated, err = quantity.CalibrateStream(ctx, e.Reader, stream)
 		case index < otherIndex:
 			continue
 		default:
-			calibrated, err = quantity.FromRectangularParts(stream, streams[otherIndex])
+			calibrated, err = quantity.FromRectangularParts(stream, streams[otherIndex], polarByName[quantity.GetMagnitudeName(stream)])
 		}
 		if err != nil {
 			return nil, err

@@ -20,7 +20,9 @@ func TestQuantityRules(t *testing.T) {
 		"UnitsOfOperators": testUnitsOfOperators, "BothPhasorForms": testBothPhasorForms, "UnpairedPoints": testUnpairedPoints,
 		"MedianBase": testMedianBase, "OwnIDs": testOwnIDs, "SlashInName": testSlashInName,
 		"AngleWithoutUnit": testAngleWithoutUnit, "CompletenessAtUnalignedBounds": testCompletenessAtUnalignedBounds,
-		"CombinedFactors": testCombinedFactors,
+		"CombinedFactors": testCombinedFactors, "MedianOfRecords": testMedianOfRecords, "AmbiguousBaseInAFleet": testAmbiguousBaseInAFleet,
+		"ValuesAtTheThreshold": testValuesAtTheThreshold, "SwitchedOffLines": testSwitchedOffLines, "SignedStatusWords": testSignedStatusWords,
+		"UnitsOfAggregates": testUnitsOfAggregates, "PhasorInBothFormsCountsOnce": testPhasorInBothFormsCountsOnce,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}

@@ -52,7 +52,7 @@ func (c Calibration) convertValue(stored float64) float64 {
 	if c.offset == 0 { // Adding it would change -0.
 		return stored * c.scale
 	}
-	return stored*c.scale + c.offset
+	return float64(stored*c.scale) + c.offset // The conversion prevents a fused operation, so every caller rounds alike.
 }
 
 // ConvertWindows applies convertValue to the extremes and the means of windows, which it modifies and returns.
@@ -68,9 +68,10 @@ func (c Calibration) ConvertWindows(windows []series.Window) []series.Window {
 
 // invertThreshold returns the threshold that matches the stored values whose conversions match threshold.
 func (c Calibration) invertThreshold(threshold series.Threshold) series.Threshold {
-	threshold.Value = (threshold.Value - c.offset) / c.scale
-	threshold.Below = threshold.Below == (c.scale > 0)
-	return threshold
+	if c == identityCalibration {
+		return threshold
+	}
+	return invertConversion(threshold, c.convertValue, c.scale > 0)
 }
 
 // CalibrateStream returns the quantity that has the name of stream, and its calibrated values.

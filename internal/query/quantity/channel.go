@@ -11,6 +11,13 @@ import (
 // formChoice has the indexes of the inputs of one phasor: [start, middle) are polar, and [middle, end) are rectangular.
 type formChoice struct{ start, middle, end int }
 
+func (q *Quantity) addChoice(choice formChoice) {
+	q.choices = append(q.choices, choice)
+	for _, input := range q.inputs[choice.start:choice.end] {
+		input.isOptional = true
+	}
+}
+
 // hasInputs reports whether q has a point in a row of the columns of its inputs.
 func (q *Quantity) hasInputs(columns []series.Cells, row int) bool {
 	for index := range columns {
@@ -57,10 +64,7 @@ func (c *compiler) compileChannel(ctx context.Context, channel string) (term, er
 	if err != nil {
 		return term{}, series.AsError(err).WithPrefix("phasor %q is both polar and rectangular; phasor() or rectangular() selects one form", channel)
 	}
-	c.quantity.choices = append(c.quantity.choices, formChoice{bounds[0], bounds[1], bounds[2]})
-	for _, input := range c.quantity.inputs[bounds[0]:] {
-		input.isOptional = true
-	}
+	c.quantity.addChoice(formChoice{bounds[0], bounds[1], bounds[2]})
 	result.computePhasors = combineKernels(forms[0].computePhasors, forms[1].computePhasors, func(polar, rectangular complex128) complex128 {
 		if math.IsNaN(real(polar)) { // An absent cell is NaN.
 			return rectangular

@@ -1,15 +1,31 @@
 package quantity
 
 import (
+	"context"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
 
-// minLevelChange is the relative change between two levels below which it counts as a drift, and not as an event.
-const minLevelChange = 0.05
+const (
+	// minLevelChange is the relative change between two levels below which it counts as a drift, and not as an event.
+	minLevelChange = 0.05
+	// maxSwitchedOffLevel is the fraction of its normal level that a line stays below while it is switched off.
+	maxSwitchedOffLevel = 0.1
+	// The level at an end of the interval is the median of one in edgeDivisor values, and of at least minEdgeCount, which outvote one outlier.
+	edgeDivisor  = 320
+	minEdgeCount = 3
+)
+
+var (
+	errNoLevel     = errors.New("it has no positive value from which relative_to=median can estimate its level")
+	errBitField    = errors.New("it has status or digital words, which have no level")
+	errSwitchedOff = errors.New("its level changes more than tenfold, as that of a line that is switched off or on; set its tag nominal")
+)
 
 // ParseNominal returns the value of the tag "nominal", which is the base of per-unit values.
 func ParseNominal(stream series.Stream) (float64, error) {
@@ -23,38 +39,83 @@ func ParseNominal(stream series.Stream) (float64, error) {
 
 func isValidBase(base float64) bool { return base > 0 && !math.IsInf(base, 0) }
 
-func findMedian(levels []float64) float64 { return slices.Sorted(slices.Values(levels))[len(levels)/2] }
+// IsSwitchedOff reports whether level is that of a line without supply whose normal level is nominal.
+func IsSwitchedOff(level, nominal float64) bool { return math.Abs(level) < maxSwitchedOffLevel*nominal }
 
-// selectNominal returns the base of a relative threshold, which is the median level. If that is itself an excursion from the level
-// at an edge of the interval, the values cannot show which level is normal, so the tag nominal must. That tag is also
-// the base if the median is an excursion from it.
-func selectNominal(stream series.Stream, median float64, edges [2]float64, threshold series.Threshold) (float64, error) {
-	tagged, tagError := ParseNominal(stream)
-	minChange := max(math.Abs(threshold.Value-1), minLevelChange)
-	for _, level := range edges {
-		if math.Abs(median/level-1) > minChange && threshold.Below == (level > median) {
-			if tagError != nil {
-				return 0, invalidf("stream %q has the median level %.6g, and %.6g at an end of the interval, so relative_to=median cannot tell which is normal; "+
-					"set its tag nominal, or select a longer interval, or pass an absolute threshold", stream.Name, median, level)
-			}
-			return tagged, nil
+// loadNominals sets s.Nominals and s.nominalErrors, and needs s.totals.
+func (s *Search) loadNominals(ctx context.Context) error {
+	s.Nominals, s.nominalErrors = make([]float64, len(s.Quantities)), make([]error, len(s.Quantities))
+	var indexes []int
+	for index, searched := range s.Quantities {
+		if isBitField(searched.Stream) {
+			s.nominalErrors[index] = errBitField
+		} else if s.Nominals[index] = s.findSteadyLevel(index); s.Nominals[index] == 0 {
+			indexes = append(indexes, index)
 		}
 	}
-	limit := tagged * threshold.Value
-	if tagError == nil && (threshold.Below && median < limit && limit <= tagged || !threshold.Below && median > limit && limit >= tagged) {
-		return tagged, nil
-	}
-	return median, nil
+	scanCount := selectScanCount(ctx)
+	return s.Reader.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(indexes), scanCount, func(ctx context.Context, position int) error {
+		index := indexes[position]
+		values, err := s.readLevelValues(ctx, index, max(scanCount/len(indexes), 1))
+		if err == nil {
+			s.Nominals[index], s.nominalErrors[index] = selectNominal(s.Quantities[index].Stream, values, s.Threshold)
+		}
+		return err
+	})
 }
 
-// listLevels returns the mean of each window, or its maximum if it may contain the zeros that devices send as filler.
-func listLevels(windows []series.Window) (levels []float64) {
-	for _, window := range windows {
-		if window.Min > 0 {
-			levels = append(levels, window.Mean)
-		} else if window.Max > 0 {
-			levels = append(levels, window.Max)
-		}
+// findSteadyLevel returns the mean of a quantity whose extremes are so close that no result of selectNominal
+// could give it an excursion or an error. The median then appears in no result. For any other quantity, it returns 0.
+func (s *Search) findSteadyLevel(index int) float64 {
+	searched := s.Quantities[index]
+	stored, calibration := searched.splitCalibration()
+	if stored == nil || s.Reader.Resampling != nil || len(s.totals[index]) != 1 || s.Excluded.GetUpperBound(stored) > 0 {
+		return 0
 	}
-	return levels
+	totals := calibration.ConvertWindows(slices.Clone(s.totals[index]))
+	total := totals[0]
+	if total.Count == 0 || !isValidBase(total.Min) || !isValidBase(total.Mean) {
+		return 0
+	}
+	bases := []float64{total.Min, total.Max}
+	if tagged, err := ParseNominal(searched.Stream); err == nil {
+		bases = append(bases, tagged)
+	}
+	if slices.ContainsFunc(bases, func(base float64) bool { return hasMatch(totals, scaleThreshold(s.Threshold, base)) }) {
+		return 0
+	}
+	return min(max(total.Mean, total.Min), total.Max)
+}
+
+// selectNominal returns the base of a relative threshold, which is the median of the positive ones of values. It modifies values, which are in time order.
+// If that median is itself an excursion from the level at an end of the interval, the values cannot show which level is normal,
+// so the tag nominal must. That tag is also the base if the median is an excursion from it.
+func selectNominal(stream series.Stream, values []float64, threshold series.Threshold) (float64, error) {
+	if len(values) == 0 {
+		return 0, errNoValues
+	}
+	// Devices send zeros as filler.
+	if values = slices.DeleteFunc(values, func(value float64) bool { return !isValidBase(value) }); len(values) == 0 {
+		return 0, errNoLevel
+	}
+	edgeCount := min(max(len(values)/edgeDivisor, minEdgeCount), len(values))
+	edges := []float64{FindMedian(slices.Clone(values[:edgeCount])), FindMedian(slices.Clone(values[len(values)-edgeCount:]))}
+	median, edge := FindMedian(values), slices.Min(edges)
+	if threshold.Below {
+		edge = slices.Max(edges)
+	}
+	isAmbiguous := math.Abs(median/edge-1) > max(math.Abs(threshold.Value-1), minLevelChange) && threshold.Below == (edge > median)
+	tagged, tagError := ParseNominal(stream)
+	limit := tagged * threshold.Value
+	switch {
+	case tagError == nil && (isAmbiguous || threshold.Below && median < limit && limit <= tagged || !threshold.Below && median > limit && limit >= tagged):
+		return tagged, nil
+	case !isAmbiguous:
+		return median, nil
+	case IsSwitchedOff(min(median, edge), max(median, edge)):
+		return 0, errSwitchedOff
+	default:
+		return 0, invalidf("stream %q has the median level %.6g, and %.6g at an end of the interval, so relative_to=median cannot tell which is normal; "+
+			"set its tag nominal, or select a longer interval, or pass an absolute threshold", stream.Name, median, edge)
+	}
 }

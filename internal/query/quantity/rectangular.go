@@ -3,6 +3,7 @@ package quantity
 import (
 	"cmp"
 	"context"
+	"math"
 	"strings"
 
 	"github.com/phasordb/phasordb/series"
@@ -52,17 +53,48 @@ func ListOtherPartIDs(ctx context.Context, source Source, streams []series.Strea
 	return ids, err
 }
 
-// FromRectangularParts returns the magnitude of the phasor with these parts, which can be in either order.
-// It has the name that the collector gives to the magnitude of a polar phasor, and the tags of first.
-func FromRectangularParts(first, second series.Stream) (*Quantity, error) {
+// GetMagnitudeName returns the name that the collector gives to the polar magnitude of the phasor to which a rectangular part belongs.
+func GetMagnitudeName(part series.Stream) string {
+	return part.Name[:strings.LastIndex(part.BaseName(), ".")] + magnitudeSuffix
+}
+
+// FromRectangularParts returns the magnitude of the phasor with these parts, which can be in either order. It has the result of GetMagnitudeName,
+// and the tags of first. If polar is not nil, the result has the name and the tags of that stored magnitude, and its value wherever it has one.
+func FromRectangularParts(first, second series.Stream, polar *series.Stream) (_ *Quantity, err error) {
 	q := &Quantity{Stream: first}
-	q.Stream.Name = first.Name[:strings.LastIndex(first.BaseName(), ".")] + magnitudeSuffix
+	q.Stream.Name = GetMagnitudeName(first)
+	var stored term
+	if polar != nil {
+		q.Stream = *polar
+		stored, err = q.addScaledInput(*polar)
+	}
 	firstPart, firstError := q.addScaledInput(first)
 	secondPart, secondError := q.addScaledInput(second)
-	phasor, err := buildRectangular([]term{firstPart, secondPart})
-	if err = cmp.Or(firstError, secondError, err); err != nil {
+	phasor, phasorError := buildRectangular([]term{firstPart, secondPart})
+	if err = cmp.Or(err, firstError, secondError, phasorError); err == nil {
+		q.result, err = buildMagnitude([]term{phasor})
+	}
+	if err == nil && polar != nil {
+		err = q.preferPolarMagnitude(stored)
+	}
+	if err != nil {
 		return nil, series.AsError(err).WithPrefix("%q", q.Stream.Name)
 	}
-	q.result, err = buildMagnitude([]term{phasor})
-	return q, err
+	return q, nil
+}
+
+// preferPolarMagnitude combines polar, which is the first input of q, with the result of the others.
+func (q *Quantity) preferPolarMagnitude(polar term) (err error) {
+	forms := []term{polar, q.result}
+	if q.result, err = unifyOperands(forms); err != nil {
+		return series.AsError(err).WithPrefix("the phasor is both polar and rectangular")
+	}
+	q.addChoice(formChoice{0, 1, len(q.inputs)})
+	q.result.computeReals = combineKernels(forms[0].computeReals, forms[1].computeReals, func(polar, rectangular float64) float64 {
+		if math.IsNaN(polar) { // An absent cell is NaN.
+			return rectangular
+		}
+		return polar
+	})
+	return nil
 }

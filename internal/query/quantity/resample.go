@@ -60,11 +60,15 @@ func (r *Resampling) CheckQuantities(quantities []*Quantity) error {
 
 // selectMethod returns MethodPrevious if a combination of samples of q has no meaning.
 func (r *Resampling) selectMethod(q *Quantity, statusIDs map[series.StreamID]bool) Method {
-	hasMeasurement := slices.ContainsFunc(q.inputs, func(i *input) bool { return !isBitField(i.stream) && !statusIDs[i.stream.ID] })
-	if !hasMeasurement || q.isRectangularPart() {
+	if !q.hasMeasurement(statusIDs) || q.isRectangularPart() {
 		return MethodPrevious
 	}
 	return r.Method
+}
+
+// hasMeasurement reports whether an input of q is neither a bit field nor one of the status streams statusIDs.
+func (q *Quantity) hasMeasurement(statusIDs map[series.StreamID]bool) bool {
+	return slices.ContainsFunc(q.inputs, func(i *input) bool { return !isBitField(i.stream) && !statusIDs[i.stream.ID] })
 }
 
 // isRectangularPart reports whether q is the real or the imaginary part of a phasor, or a sum of such parts.

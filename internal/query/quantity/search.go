@@ -5,23 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/series"
 )
 
-// The nominal value of a stream is estimated from up to NominalWindowCount windows. A stream that is in
-// fewer than minNominalWindowCount of those that cover the interval gets windows of its own.
-const (
-	NominalWindowCount    = 32
-	minNominalWindowCount = 16
-)
-
 // summarySearchFactor raises the concurrency where each stream has its own threshold, and so needs its own request to its owner.
 const summarySearchFactor = 16
-
-var errNoLevel = errors.New("it has no positive value from which relative_to=median can estimate its level")
 
 // Search finds the excursions of quantities, for every interface. Its slices have one element for each quantity.
 type Search struct {
@@ -41,12 +31,8 @@ type Search struct {
 	totals [][]series.Window
 	// batched is nil for each quantity that needs a search of its own.
 	batched []*batchedSearch
-	// levels are the windows of each first input. They are set only with EstimatesNominals, and only where steadyLevels has 0.
-	levels [][]series.Window
-	// steadyLevels has the results of findSteadyLevel.
-	steadyLevels []float64
-	// foundNominals, if not nil, has the results of findNominal that searchDiverseBatch has used, and otherwise 0.
-	foundNominals []float64
+	// nominalErrors is set with EstimatesNominals. An element that is not nil says why its quantity has no nominal value.
+	nominalErrors []error
 }
 
 // SearchResult is a part of the result for one quantity.
@@ -117,7 +103,7 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	}
 	s.totals, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err == nil && s.EstimatesNominals {
-		err = s.loadLevels(ctx)
+		err = s.loadNominals(ctx)
 	}
 	if err != nil || len(ids) < minDiverseBatchCount || !s.canUseSummaries() || !s.Reader.Source.SupportsThresholds() {
 		return err
@@ -127,12 +113,10 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 
 func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series.Part[SearchResult], error] {
 	return func(yield func(series.Part[SearchResult], error) bool) {
-		nominal, err := s.findNominal(ctx, index)
+		nominal, err := s.getNominal(index)
 		if err == nil {
-			threshold := s.Threshold
-			threshold.Value *= nominal
 			result, count := SearchResult{Nominal: nominal}, 0
-			for result.Excursions, err = range s.scanExcursions(ctx, index, threshold) {
+			for result.Excursions, err = range s.scanExcursions(ctx, index, scaleThreshold(s.Threshold, nominal)) {
 				if err == nil && !yield(series.Part[SearchResult]{StreamIndex: index, Data: result}, nil) {
 					return
 				}
@@ -141,7 +125,7 @@ func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series
 				}
 			}
 		}
-		if errors.Is(err, errNoValues) || errors.Is(err, errNoLevel) {
+		if isNotEvaluated(err) {
 			name := s.Quantities[index].Stream.Name
 			warning := series.Warning{Code: series.WarningNotEvaluated, Name: name, Message: fmt.Sprintf("%s was not searched: %v", name, err)}
 			yield(series.Part[SearchResult]{StreamIndex: index, Warnings: []series.Warning{warning}}, nil)
@@ -212,23 +196,19 @@ func (s *Search) requireValue(ctx context.Context, stored *Quantity, totals []se
 	}
 }
 
-// findNominal returns the factor of the threshold for a quantity.
-func (s *Search) findNominal(ctx context.Context, index int) (float64, error) {
+// getNominal returns the factor of the threshold for a quantity.
+func (s *Search) getNominal(index int) (float64, error) {
 	switch {
-	case s.foundNominals != nil && s.foundNominals[index] != 0:
-		return s.foundNominals[index], nil
+	case s.nominalErrors != nil:
+		return s.Nominals[index], s.nominalErrors[index]
 	case s.Nominals != nil:
 		return s.Nominals[index], nil
-	case s.levels == nil:
+	default:
 		return 1, nil
-	case s.steadyLevels[index] != 0:
-		return s.steadyLevels[index], nil
-	case len(s.levels[index]) == 0:
-		return 0, errNoValues
 	}
-	nominal, err := s.estimateNominal(ctx, s.Quantities[index], s.levels[index])
-	if err == nil && math.IsNaN(nominal) {
-		err = errNoLevel
-	}
-	return nominal, err
+}
+
+// isNotEvaluated reports whether err omits one quantity from a search, instead of failing it.
+func isNotEvaluated(err error) bool {
+	return errors.Is(err, errNoValues) || errors.Is(err, errNoLevel) || errors.Is(err, errBitField) || errors.Is(err, errSwitchedOff)
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -37,7 +36,7 @@ func (s *Search) groupByThreshold() map[series.Threshold][]int {
 		}
 		threshold := s.Threshold
 		if s.Nominals != nil {
-			threshold.Value *= s.Nominals[index]
+			threshold = scaleThreshold(threshold, s.Nominals[index])
 		}
 		threshold = calibration.invertThreshold(threshold)
 		threshold.UsesStoredValues = true
@@ -71,31 +70,23 @@ func (s *Search) searchBatches(ctx context.Context, indexesByThreshold map[serie
 // searchDiverseBatch is searchBatches for quantities with thresholds of their own. It needs s.totals.
 // It leaves out a quantity whose nominal value is unknown, or whose calibration reverses the threshold.
 func (s *Search) searchDiverseBatch(ctx context.Context) error {
-	nominals := make([]float64, len(s.Quantities))
-	err := s.Reader.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(nominals), selectScanCount(ctx), func(ctx context.Context, index int) error {
-		if nominal, err := s.findNominal(ctx, index); err == nil { // The search of the quantity reports the error, in its order.
-			nominals[index] = nominal
-		}
-		return ctx.Err()
-	})
 	var matches []int
 	var values []float64
 	for index, searched := range s.Quantities {
-		threshold := s.Threshold
-		threshold.Value *= nominals[index]
+		nominal, err := s.getNominal(index)
+		if err != nil { // The search of the quantity reports it, in its order.
+			continue
+		}
 		_, calibration := searched.splitCalibration()
-		threshold = calibration.invertThreshold(threshold)
-		if nominals[index] != 0 && threshold.Below == s.Threshold.Below && hasMatch(s.totals[index], threshold) && searched.LimitInterval(s.Interval) == s.Interval {
+		threshold := calibration.invertThreshold(scaleThreshold(s.Threshold, nominal))
+		if threshold.Below == s.Threshold.Below && hasMatch(s.totals[index], threshold) && searched.LimitInterval(s.Interval) == s.Interval {
 			matches, values = append(matches, index), append(values, threshold.Value)
 		}
 	}
-	if err == nil {
-		matches, err = s.findExcursions(s.Reader.Source.ScanExcursionsBeyond(ctx, s.listStoredIDs(matches), s.Interval, s.Threshold, values), matches, maxBatchedExcursions)
-	}
+	matches, err := s.findExcursions(s.Reader.Source.ScanExcursionsBeyond(ctx, s.listStoredIDs(matches), s.Interval, s.Threshold, values), matches, maxBatchedExcursions)
 	if err != nil {
 		return err
 	}
-	s.foundNominals = nominals
 	return s.checkStatuses(ctx, matches)
 }
 

@@ -53,7 +53,7 @@ func (r Reader) CountExcluded(ctx context.Context, quantities []*Quantity, inter
 
 func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, interval series.Interval) (ExcludedCounts, error) {
 	grid := CoverInterval(interval)
-	// The word 0 is never excluded. The count of a window matters only if its minimum is, and is then exact.
+	// The word 0 is never excluded, so the estimates show which streams have no excluded word.
 	windows, err := r.Source.EstimateWindows(ctx, ids, grid.Interval, grid.Width, 0, 0)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,12 @@ func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, i
 	// Concurrent scans share the memory of one.
 	err = r.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(flaggedIndexes), selectScanCount(ctx), func(ctx context.Context, position int) (err error) {
 		index := flaggedIndexes[position]
-		counts[index], err = r.countExcludedInWindows(ctx, ids[index], grid, windows[index])
+		if slices.ContainsFunc(windows[index], func(window series.Window) bool { return window.Min < 0 }) {
+			// A count starts from that of the window if its minimum is excluded. With zeros in the window, that is only a lower bound.
+			counts[index], err = r.countExcludedInInterval(ctx, ids[index], interval)
+		} else {
+			counts[index], err = r.countExcludedInWindows(ctx, ids[index], grid, windows[index])
+		}
 		return err
 	})
 	if err != nil {

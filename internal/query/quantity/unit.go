@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"cmp"
+	"fmt"
 	"go/token"
 	"maps"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/series"
 )
 
 // scaleTolerance accepts a rounded conversion factor, such as 57.3 for 180/π.
@@ -172,22 +174,38 @@ func multiplyUnits(operator token.Token, left, right term) derivedUnit {
 	}
 }
 
-// FindCommonUnit returns the unit of quantities, and the period at which they wrap or 0. It fails unless those are equal. An unknown unit matches any.
+// FindCommonUnit returns the unit of quantities, and the period at which they wrap or 0. It fails unless their values are comparable.
 func FindCommonUnit(quantities []*Quantity) (unit string, fullTurn float64, _ error) {
-	var first *Quantity // The first with a unit, if there is one.
-	for _, q := range quantities {
-		if first == nil || unit == "" && q.result.unit != "" {
-			first, unit, fullTurn = q, q.result.unit, q.GetFullTurn()
-		}
+	if len(quantities) == 0 {
+		return "", 0, nil
 	}
-	for _, q := range quantities {
-		if other := q.result.unit; other != "" && other != unit && !isSameUnit(unit, other) || q.GetFullTurn() != fullTurn {
-			return "", 0, invalidf("%.64q has the unit %q and %.64q has %q, or only one is an angle; select streams of one kind, as with tag=unit=%s",
-				first.Stream.Name, unit, q.Stream.Name, other, unit)
+	statusIDs := map[series.StreamID]bool{}
+	for _, status := range listStatusStreams(quantities...) {
+		statusIDs[status.ID] = true
+	}
+	first := quantities[0]
+	common, hasMeasurement := term{unit: first.result.unit, derived: first.result.derived}, first.hasMeasurement(statusIDs)
+	for _, q := range quantities[1:] {
+		// An angle without a unit counts as degrees. Any other stream without one can be anything.
+		isComparable := q.GetFullTurn() == first.GetFullTurn() && (q.result.hasUnit() == first.result.hasUnit() || q.IsAngle())
+		isSame := q.result.unit == common.unit && q.result.derived == common.derived
+		if !isComparable || !isSame && common.mergeUnit(q.result) != nil {
+			return "", 0, invalidf("%.64q has %s and %.64q has %s, or only one is an angle; select streams of one kind, as with tag=unit=%s, or set their tag unit",
+				first.Stream.Name, describeUnit(common), q.Stream.Name, describeUnit(q.result), cmp.Or(common.unit, q.result.unit, "V"))
+		}
+		if q.hasMeasurement(statusIDs) != hasMeasurement {
+			return "", 0, invalidf("only one of %.64q and %.64q has status or digital words; select streams of one kind", first.Stream.Name, q.Stream.Name)
 		}
 		if q.result.side != first.result.side {
 			return "", 0, invalidf("%.64q and %.64q differ in the tags side or ratio, so their values are not comparable", first.Stream.Name, q.Stream.Name)
 		}
 	}
-	return unit, fullTurn, nil
+	return common.unit, first.GetFullTurn(), nil
+}
+
+func describeUnit(described term) string {
+	if !described.hasUnit() {
+		return "no unit"
+	}
+	return fmt.Sprintf("the unit %q", described.getUnit().name)
 }

@@ -133,7 +133,7 @@ func (f windowFilter) filterWindows(ctx context.Context, grid WindowGrid, window
 		}
 		f.rollups = &extents[0]
 	}
-	chunks := slices.Collect(slices.Chunk(scanned, max(len(scanned)/scanCount+1, NominalWindowCount)))
+	chunks := slices.Collect(slices.Chunk(scanned, max(len(scanned)/scanCount+1, divisionCount)))
 	return results, f.reader.Source.GetScheduler().ForEach(budget.WithShortage(ctx), len(divided)+len(chunks), scanCount, func(ctx context.Context, index int) error {
 		if index < len(divided) {
 			return f.divideWindow(ctx, grid, divided[index], max(scanCount/len(windows), 1))

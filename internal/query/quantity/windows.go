@@ -27,6 +27,20 @@ type WindowGrid struct {
 	Width    time.Duration
 }
 
+// divisionCount is the number of windows into which an interval is divided to find a part of it.
+const divisionCount = 32
+
+// divideInterval returns up to divisionCount equal windows that cover exactly interval.
+func divideInterval(interval series.Interval) WindowGrid {
+	length := max(uint64(interval.End-interval.Start), 1)
+	return WindowGrid{Interval: interval, Width: time.Duration((length-1)/divisionCount + 1)}
+}
+
+// coverWindows returns the interval from the first of windows to the end of the last.
+func (g WindowGrid) coverWindows(windows []series.Window) series.Interval {
+	return series.Interval{Start: windows[0].Start, End: g.findWindow(windows[len(windows)-1].Start).End}
+}
+
 func (g WindowGrid) findWindow(pointTime int64) series.Interval {
 	start := pointTime - int64(uint64(pointTime-g.Interval.Start)%uint64(g.Width))
 	return series.Interval{Start: start, End: start + int64(min(uint64(g.Width), uint64(g.Interval.End-start)))}
