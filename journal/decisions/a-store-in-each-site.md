@@ -19,7 +19,7 @@ Replication by the S3 server was not an option: it is asynchronous, so a flush w
 
 ## The model
 
-`test/modelcheck/stores_test.go` has two stores, two flushes, two writers of checkpoints, two exclusions, a join and a rollback, in four searches with different bounds. With two flushes in the last search too, they had 5.8 million states and took 37 s, so the test has one there. Each of eleven removed rules causes a violation.
+`test/modelcheck/stores_test.go` has two stores, two flushes, two writers of checkpoints, two exclusions, a join and a rollback, in four searches with different bounds. They have 5.8 million states. Each of eleven removed rules causes a violation.
 Writing it revealed one hole. After a rollback of only flushes, a running join could complete although it had copied a root of the lost history. So each state that a join reads must descend from
 the previous one, and progress is stored only after a checkpoint.
 
@@ -67,9 +67,9 @@ Release 0.4.0 ignores it, so it needs no format version.
 ## Limits
 
 - One node copies to a joining store, so its network bounds the rate. Spreading the ranges over their owners is untried.
-- A store that is reverted to an earlier time within one membership, while a checkpoint is in transit, stays synchronized. Reads and `verify` repair it.
+- A store that is reverted to a time after the last checkpoint stays synchronized. Reads and `verify` repair it.
 - If the only other store fails between the end of a join and its first checkpoint, neither can continue alone. Flushes then wait for that store, as they would have a moment earlier.
-- A damaged tree hides the objects below it, so the join then lists all objects.
+- A damaged tree hides the objects below it, so it [blocks the join](../bugs/object-stores/join-completes-without-objects.md).
 
 ## Lines
 

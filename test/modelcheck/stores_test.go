@@ -348,7 +348,7 @@ func TestSynchronizedStoresAreComplete(t *testing.T) {
 			{flushCount: 2, runCount: 1, leaveCount: 2, joinCount: 1},
 			{flushCount: 2, runCount: 2, leaveCount: 2, rollbackCount: 1},
 			{flushCount: 2, runCount: 1, leaveCount: 2, joinCount: 1, rollbackCount: 1},
-			{flushCount: 1, runCount: 2, leaveCount: 2, joinCount: 1},
+			{flushCount: 2, runCount: 2, leaveCount: 2, joinCount: 1},
 		} {
 			earlierCount := result.StateCount
 			result = searchStores(seeded, bounds)

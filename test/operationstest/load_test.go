@@ -38,15 +38,10 @@ func computeValue(column int, timestamp int64) float64 {
 
 func startLoad(t *testing.T, url string) *load {
 	t.Helper()
-	return startLoadOfStreams(t, url, loadStreamCount)
-}
-
-func startLoadOfStreams(t *testing.T, url string, streamCount int) *load {
-	t.Helper()
 	connection, err := client.Connect(t.Context(), url, client.Options{})
 	require.NoError(t, err)
 	l := &load{t: t, url: url}
-	streams := make([]series.Stream, streamCount)
+	streams := make([]series.Stream, loadStreamCount)
 	for column := range streams {
 		streams[column] = series.Named(fmt.Sprintf("load/%d", column))
 		l.ids = append(l.ids, streams[column].ID)
@@ -78,7 +73,7 @@ func startLoadOfStreams(t *testing.T, url string, streamCount int) *load {
 func (l *load) writeFrame(set *client.StreamSet) error {
 	ctx, cancel := context.WithTimeout(l.t.Context(), waitTimeout)
 	defer cancel()
-	timestamp, values := l.frameCount.Load(), make([]float64, len(l.ids))
+	timestamp, values := l.frameCount.Load(), make([]float64, loadStreamCount)
 	for column := range values {
 		values[column] = computeValue(column, timestamp)
 	}

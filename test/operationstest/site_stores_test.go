@@ -90,17 +90,17 @@ func (c *testCluster) waitForStores(expected ...cluster.StoreState) {
 // The subtests are the stages of one history, so each needs the previous ones.
 func TestStoreInEachSite(t *testing.T) {
 	const synchronized, absent = cluster.StoreSynchronized, cluster.StoreAbsent
-	const streamCount = 32 // Their history exceeds --cache-size, so that queries read the stores.
 	t.Parallel()
 	clustertest.ReserveCPUsEarly(t, clustertest.FullLoadCPUCount)
 	stores := []*siteStore{startSiteStore(t, s3test.StartServer(t)), startSiteStore(t, s3test.StartMinIO(t))}
+	// The history exceeds --cache-size, so that queries read the stores.
 	// The cluster begins on the store with the higher name, which a new cluster would not choose.
 	c := &testCluster{t: t, Cluster: clustertest.Start(t, localcluster.Config{
 		Sites: localcluster.Sites{Count: 3, HasWitness: true}, NodeCount: 4, RangeCount: 8,
 		CoordinatorCount: 3, JournalGroupSize: 3, ObjectStoreURL: stores[1].proxyURL,
 		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--flush-interval", "2s", "--cache-size", "8KiB"}},
 	})}
-	writes := startLoadOfStreams(t, c.URL(), streamCount)
+	writes := startLoad(t, c.URL())
 	connection := c.ConnectClient(t.Context())
 	runStage := func(name string, stage func(t *testing.T)) {
 		if !t.Run(name, stage) {

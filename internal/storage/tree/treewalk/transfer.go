@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -37,19 +38,20 @@ func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte,
 	var undoLogs GarbageHints
 	var mutex sync.Mutex
 	minSizes := map[string]int64{}
-	treeWalk := NewDifferenceWalk(ctx, s, &baseStore, func(blob *treeformat.Pointer) error {
+	addTreeBlob := func(blob *treeformat.Pointer) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		minSizes[blob.Object] = max(minSizes[blob.Object], blob.GetEnd())
 		return nil
-	})
-	undoWalk := NewDifferenceWalk(ctx, s, &baseStore, undoLogs.AddObjectOf)
+	}
 	treeErrors := make([]error, len(roots))
 	err := s.Executor.ForEach(len(roots), treeload.MaxConcurrentRanges, func(index int) error {
-		if _, treeErrors[index] = treeWalk.visitRoot(roots[index], bases[index]); treeErrors[index] != nil {
-			return ignoreDamage(treeErrors[index])
-		}
-		return undoWalk.visitUndoLog(roots[index], bases[index])
+		return admission.RunInClass(ctx, admission.Maintenance, func(ctx context.Context) error {
+			if _, treeErrors[index] = NewDifferenceWalk(ctx, s, &baseStore, addTreeBlob).visitRoot(roots[index], bases[index]); treeErrors[index] != nil {
+				return ignoreDamage(treeErrors[index])
+			}
+			return NewDifferenceWalk(ctx, s, &baseStore, undoLogs.AddObjectOf).visitUndoLog(roots[index], bases[index])
+		})
 	})
 	err = cmp.Or(err, cmp.Or(treeErrors...))
 	for name := range minSizes {

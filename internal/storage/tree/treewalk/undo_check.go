@@ -4,16 +4,20 @@ import (
 	"context"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 )
 
 // FindDamagedUndoBlobs reads the undo log of roots[i], and each blob that it retains and bases[i] does not.
 // It returns those that are missing or corrupt, and omits what they hide.
 func (s *Walker) FindDamagedUndoBlobs(ctx context.Context, roots, bases [][]byte) (blobs []treeformat.Pointer, _ error) {
-	walk, damages := NewDifferenceWalk(ctx, s, s, nil), make([][]Damage, len(roots))
-	err := s.Executor.ForEach(len(roots), maxCheckedRanges, func(index int) (err error) {
-		damages[index], err = walk.checkUndoLog(roots[index], bases[index])
-		return err
+	damages := make([][]Damage, len(roots))
+	err := s.Executor.ForEach(len(roots), maxCheckedRanges, func(index int) error {
+		// Without admission, the check of many small records occupies every processor, and the node is sealed as silent.
+		return admission.RunInClass(ctx, admission.Maintenance, func(ctx context.Context) (err error) {
+			damages[index], err = NewDifferenceWalk(ctx, s, s, nil).checkUndoLog(roots[index], bases[index])
+			return err
+		})
 	})
 	for _, damage := range slices.Concat(damages...) {
 		blobs = append(blobs, damage.Blob)
@@ -43,7 +47,7 @@ func (w *differenceWalk) checkUndoLog(encodedRoot, encodedBase []byte) ([]Damage
 	log := &verifier{Verification: new(Verification), loader: w.loader, walk: w}
 	err = log.verifyUndoLog(&root, func(page treeformat.UndoPage) error {
 		results := make([]Verification, len(page))
-		err := w.loader.Store.Executor.ForEach(len(page), maxWalkedStreams, func(index int) error {
+		err := w.runInBatches(len(page), func(w *differenceWalk, index int) error {
 			record := &page[index]
 			if tops, isShared := retainedTops[record.Deltas]; isShared && slices.EqualFunc(tops, slices.Concat(record.Tops, record.Expiry.GetRollups()), isSameBlob) {
 				return nil
@@ -62,6 +66,18 @@ func (w *differenceWalk) checkUndoLog(encodedRoot, encodedBase []byte) ([]Damage
 		}
 	}
 	return log.Damages, err
+}
+
+// runInBatches calls body for each index below count, with a walk whose context is that of its own task.
+func (w *differenceWalk) runInBatches(count int, body func(w *differenceWalk, index int) error) (err error) {
+	for start := 0; start < count && err == nil; start += maxWalkedStreams {
+		err = w.loader.Store.Executor.RunShortTasks(w.loader.Ctx, min(maxWalkedStreams, count-start), func(ctx context.Context, index int) error {
+			task, loader, baseLoader := *w, *w.loader, *w.baseLoader
+			loader.Ctx, baseLoader.Ctx, task.loader, task.baseLoader = ctx, ctx, &loader, &baseLoader
+			return body(&task, start+index)
+		})
+	}
+	return err
 }
 
 // locateDamagedCopy takes the first copy of a blob of which exactly one copy is damaged.

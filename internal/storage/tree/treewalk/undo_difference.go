@@ -30,7 +30,7 @@ func (w *differenceWalk) visitUndoLog(encodedRoot, encodedBase []byte) error {
 	if ignoreDamage(err) != nil {
 		return err
 	}
-	return w.loader.Store.Executor.ForEach(len(records), maxWalkedStreams, func(index int) error {
+	return w.runInBatches(len(records), func(w *differenceWalk, index int) error {
 		return w.VisitUndoRecord(records[index], baseStreams.GetTrees(records[index].Stream.ID))
 	})
 }
