@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // newWrittenState returns a state whose last transaction is one of writer. States of two writers have diverged.
@@ -234,4 +236,21 @@ func TestReplacementOfAnUnreadableHeadSuspendsCollectionUnlessThatPrecedesTheChe
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "checkpointedRevision=%d", checkpointedRevision)
 	}
+}
+
+// The store enforces the condition for sequential puts, so it passes the check at the start.
+func TestKnownIssueConditionalPutIsNotAtomic(t *testing.T) {
+	objects := memory.New()
+	require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
+	racing := faultyStore{Store: objects, putLink: func(ctx context.Context, name string, data []byte) error {
+		require.NoError(t, saveOnce(t, objects, newWrittenState(1, 20)))
+		return objects.Put(ctx, name, data)
+	}}
+	diverged := newWrittenState(2, 40)
+	diverged.Writers[1] = 10
+	err := saveOnce(t, racing, diverged)
+	if err == nil {
+		err = errors.New("the chain has accepted two diverged histories")
+	}
+	expectedfailure.RequireFailure(t, err, "two diverged histories")
 }
