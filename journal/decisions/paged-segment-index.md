@@ -20,3 +20,18 @@ A query skips the segments outside its interval, and reads one page for each dif
 
 A segment without its index remembers only its first unreleased range. When that is released, the replica reads on from that page.
 A failed read frees nothing, and starts a repair.
+
+## An hour of outage
+
+The layout was that of `docs/sizing.md`: 16,384 ranges and 40,000 streams without keys, on 6 nodes. The group had one replica, under an `RLIMIT_DATA` of 2 GiB, and all processes shared 3 processors.
+Memory depends on the number of blocks, and not on their points. So the load had 4 frames a second, and `--buffer-limit 1MiB` made the nodes close the hour's 7,200 segments in 9 minutes.
+
+| | First run | Second run, with the replica at a lower priority than other work |
+| --- | --- | --- |
+| Segments and journal at the end | 7,334, 5.0 GiB | 8,168, 6.4 GiB |
+| Peak resident memory | 703 MiB. It stayed near 430 MiB until the rewrites fell behind | 1,498 MiB, with a backlog of rewrites throughout |
+| Start after a kill at the end | 6.2 s, 578 MiB | 6.4 s, 853 MiB |
+| All points of one stream, read from the journal | 0.2 s, complete | 0.6 s, complete |
+
+Neither run finished its replay: the first was stopped after 5 minutes, and the second after 12. The processors were saturated, and a node was sealed every minute or two.
+The replay was not compared with one that has all indexes in memory.
