@@ -69,7 +69,10 @@ func (c *Cluster) Connect(ctx context.Context) (err error) {
 
 // ClaimStreams implements Store.
 func (c *Cluster) ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
-	err := c.createStreams(ctx, streams)
+	var err error
+	if claimed := slices.DeleteFunc(slices.Clone(streams), func(stream series.Stream) bool { return stream.Tags == nil }); len(claimed) > 0 {
+		err = c.createStreams(ctx, claimed)
+	}
 	if err == nil {
 		err = c.claims.Acquire(ctx, 1)
 	}
@@ -82,8 +85,10 @@ func (c *Cluster) ClaimStreams(ctx context.Context, streams []series.Stream) ([]
 		ids[index] = c.client.ResolveName(stream.Name).ID
 	}
 	stored, err := c.client.DescribeDeclarations(ctx, ids)
-	if index := slices.Index(stored, nil); index >= 0 {
-		return nil, fmt.Errorf("stream %q was deleted just after its creation", streams[index].Name)
+	for index := range stored {
+		if stored[index] == nil && streams[index].Tags != nil {
+			return nil, fmt.Errorf("stream %q was deleted just after its creation", streams[index].Name)
+		}
 	}
 	return stored, err
 }

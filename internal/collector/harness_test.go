@@ -83,7 +83,9 @@ func (d *fakeDestination) ClaimStreams(_ context.Context, streams []series.Strea
 		if d.damagedPrefix != "" && strings.HasPrefix(stream.Name, d.damagedPrefix) {
 			return nil, series.Errorf(series.CodeDataLoss, "the metadata is missing")
 		}
-		d.streams[stream.ID] = cmp.Or(d.streams[stream.ID], &stream)
+		if stream.Tags != nil {
+			d.streams[stream.ID] = cmp.Or(d.streams[stream.ID], &stream)
+		}
 		stored = append(stored, d.streams[stream.ID])
 	}
 	return stored, nil

@@ -16,7 +16,7 @@ import (
 const (
 	// definitionTag holds the hash of what a device declared about a stream's values. It stays when an operator corrects other tags.
 	definitionTag          = "definition"
-	separateStreamsMessage = "a channel has separate streams, because its quantity, scale, offset or bit names differ from those of the first ones"
+	separateStreamsMessage = "a channel has separate streams, because its quantity, scale, offset, bit names or position differ from those of the first ones"
 )
 
 // calibrationTags has the tags that only CFG-3 declares.
@@ -134,6 +134,8 @@ func (r *Resolver) ownsName(c channel, stored *series.Stream, configType c37118.
 	switch {
 	case stored == nil || recorded == c.definition:
 		return recorded == "" || recorded == c.definition
+	case getPositionsHash(stored.Tags[definitionTag]) != getPositionsHash(c.definition):
+		return false
 	case recorded == "" && r.isImport && c.statesOtherCalibration(stored):
 		return true
 	case r.isImport && c.hasUnknownScaling(stored, configType):

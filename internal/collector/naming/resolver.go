@@ -30,7 +30,8 @@ const (
 )
 
 // ClaimFunc creates those of streams that do not exist. It returns the stored stream
-// for each, with at least the tags of series.IsDeclaredTag. An import creates nothing, and gets nil instead.
+// for each, with at least the tags of series.IsDeclaredTag.
+// A stream without tags is not created, nor is any by an import. The result for those is nil if they do not exist.
 type ClaimFunc func(ctx context.Context, streams []series.Stream) ([]*series.Stream, error)
 
 // Resolver names streams. It is safe for concurrent use.
@@ -45,6 +46,7 @@ type Resolver struct {
 
 	mutex sync.Mutex
 	// owners maps DEVICE/STATION to a decimal IDCODE, and definitions the first stream of each channel to its definition.
+	// definitions also has the results of addPositions.
 	owners, definitions map[string]string
 	needsSave           bool
 	// alternateNames has the first stream of each channel that this Resolver has given separate streams.
@@ -114,7 +116,11 @@ func (r *Resolver) ResolveStreams(ctx context.Context, device series.Stream, con
 		return nil, fmt.Errorf("look up the stations of device %q: %w", device.Name, err)
 	}
 	streams := describeStreams(device, config, stationNames)
-	if err := r.separateChannels(ctx, listChannels(streams), configType); err != nil {
+	channels := listChannels(streams)
+	if err = r.addPositions(ctx, groupByPosition(channels, config)); err == nil {
+		err = r.separateChannels(ctx, channels, configType)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("look up the channels of device %q: %w", device.Name, err)
 	}
 	return streams, nil

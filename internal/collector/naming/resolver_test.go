@@ -39,12 +39,15 @@ func (c *fakeCatalog) describeStreams(_ context.Context, streams []series.Stream
 // claimStreams returns only the tags that a write token can read.
 func (c *fakeCatalog) claimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
 	for _, stream := range streams {
-		if stream.Tags = maps.Clone(stream.Tags); c.streams[stream.Name] == nil && !c.isDamaged {
+		if stream.Tags = maps.Clone(stream.Tags); c.streams[stream.Name] == nil && stream.Tags != nil && !c.isDamaged {
 			c.streams[stream.Name] = &stream
 		}
 	}
 	stored, err := c.describeStreams(ctx, streams)
 	for index, stream := range stored {
+		if stream == nil {
+			continue
+		}
 		stored[index] = &series.Stream{Tags: maps.Clone(stream.Tags)}
 		maps.DeleteFunc(stored[index].Tags, func(key, _ string) bool { return !series.IsDeclaredTag(key) })
 	}

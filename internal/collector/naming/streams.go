@@ -34,6 +34,9 @@ func describeStreams(device series.Stream, config *c37118.Config, stationNames [
 func appendStationStreams(streams []series.Stream, prefix string, stationTags map[string]string, station *c37118.Station) []series.Stream {
 	names := nameSet{}
 	addStream := func(name string, tagPairs ...string) {
+		if baseName, _, hasID := series.CutIDSuffix(prefix + name); hasID { // A device's text must not select a stream ID.
+			name = baseName[len(prefix):] + "_" + name[len(baseName)-len(prefix)+1:]
+		}
 		streams = append(streams, newStream(prefix+names.claim(name), mergeTags(stationTags, tagPairs...)))
 	}
 	addStream("status", "kind", "status")

@@ -44,6 +44,8 @@ func (a *testAck) Err() error            { return a.err }
 
 // testCluster is a Destination with the shared buffer of a client.Writer. Each frame starts with its number.
 type testCluster struct {
+	isDisconnected atomic.Bool
+
 	mutex sync.Mutex
 	// The writes of stalled schemas stay pending. A write of the forbidden schema fails, together with all pending ones.
 	isStalled map[source.Schema]bool
@@ -52,8 +54,14 @@ type testCluster struct {
 	stored    map[source.Schema]map[int]bool
 }
 
-func (c *testCluster) Connect(context.Context) error { return nil }
-func (c *testCluster) CombineWrites(submit func())   { submit() }
+func (c *testCluster) Connect(context.Context) error {
+	if c.isDisconnected.Load() {
+		return syscall.ECONNREFUSED
+	}
+	return nil
+}
+
+func (c *testCluster) CombineWrites(submit func()) { submit() }
 
 func (c *testCluster) CheckWritable(_ context.Context, schema source.Schema) error {
 	c.mutex.Lock()
@@ -151,7 +159,10 @@ func runWithCollector(t *testing.T, maxFileBytes int64, test func(*testing.T, *t
 		require.NoError(t, err)
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		running.Go(func() { New(c.spool, c.testCluster, logger, batchInterval).Run(t.Context()) })
+		running.Go(func() {
+			task.System.Sleep(t.Context(), time.Nanosecond) // The test can first set isDisconnected.
+			New(c.spool, c.testCluster, logger, batchInterval).Run(t.Context())
+		})
 		test(t, c)
 	})
 }
@@ -260,6 +271,20 @@ func TestHungReadDelaysNoLiveFrame(t *testing.T) {
 		c.setFaults("")
 		c.requireLiveDelivery(t, healthy, blocked)
 		isRepaired.Store(true)
+		c.requireCompleteDelivery(t)
+	})
+}
+
+func TestNewSchemaDelaysNoLiveFrameOfAnother(t *testing.T) {
+	runWithCollector(t, 1<<30, func(t *testing.T, c *testCollector) {
+		c.isDisconnected.Store(true)
+		c.receive(10*time.Minute, healthy)
+		c.receive(5*time.Second, healthy, blocked)
+		c.isDisconnected.Store(false)
+		c.receive(5*time.Second, healthy, blocked)
+		require.True(t, c.stored[healthy][c.acceptedCounts[healthy]-1], "the last frame is stored")
+		require.Less(t, c.countStored(healthy), c.acceptedCounts[healthy]/2, "the backlog has ended")
+		require.Zero(t, c.countStored(blocked), "a new schema has overtaken the backlog")
 		c.requireCompleteDelivery(t)
 	})
 }

@@ -76,8 +76,10 @@ type Sender struct {
 
 	// Only the goroutine of Run uses the remaining fields.
 	targets map[source.Schema]*target
-	// lastTargets has the newest target of each device.
+	// lastTargets has the last target of each device whose opening has started.
 	lastTargets map[string]*target
+	// waitingTargets has, oldest first, at least the targets whose opening has not started.
+	waitingTargets []*target
 	// unsent has the segments with records that were never loaded, oldest first. started has those with outstanding or postponed writes.
 	unsent, started []*delivery
 	sweptAt         time.Time
@@ -177,22 +179,19 @@ func (s *Sender) sendNext(ctx context.Context) (hasMore bool) {
 		case now.Before(d.retryAt):
 		case d.isLive:
 			overtakesBacklog := oldest != nil
-			s.loadSegment(d, d.loadedCount, func(content spool.Content) {
-				// The first of a device's configurations gets the plain names, so a new one must not overtake those of the backlog.
-				hasNewSchema := func(batch source.Batch) bool { return s.targets[batch.Schema] == nil }
-				if overtakesBacklog && slices.ContainsFunc(content.Batches, hasNewSchema) {
-					d.isLive = !content.IsClosed
-				} else {
-					s.sendContent(ctx, d, content)
-				}
-			})
+			if !overtakesBacklog {
+				s.openWaitingTargets(ctx)
+			}
+			s.loadSegment(d, d.loadedCount, func(content spool.Content) { s.sendContent(ctx, d, content, overtakesBacklog) })
 			hasMore = hasMore || d.isLoaded
 		case oldest == nil && !s.isReadLate(now):
 			oldest = d
 		}
 	}
-	if oldest != nil && s.countBacklogPoints() < maxBacklogPoints {
-		hasMore = s.loadSegment(oldest, oldest.loadedCount, func(content spool.Content) { s.sendContent(ctx, oldest, content) }) || hasMore
+	if oldest == nil {
+		s.openWaitingTargets(ctx)
+	} else if s.countBacklogPoints() < maxBacklogPoints {
+		hasMore = s.loadSegment(oldest, oldest.loadedCount, func(content spool.Content) { s.sendContent(ctx, oldest, content, false) }) || hasMore
 	}
 	return hasMore
 }
@@ -208,8 +207,9 @@ func (s *Sender) countBacklogPoints() (pointCount int) {
 	return pointCount
 }
 
-// sendContent writes the new records of next.
-func (s *Sender) sendContent(ctx context.Context, next *delivery, content spool.Content) {
+// sendContent writes the new records of next. If they overtake the backlog, the batches of new schemas are postponed,
+// because the first of a device's configurations gets the plain names.
+func (s *Sender) sendContent(ctx context.Context, next *delivery, content spool.Content, overtakesBacklog bool) {
 	now := time.Now()
 	if next.loadedCount, next.isLoaded = content.RecordCount, content.IsClosed; next.isLoaded {
 		s.unsent = slices.DeleteFunc(s.unsent, func(d *delivery) bool { return d == next })
@@ -219,8 +219,9 @@ func (s *Sender) sendContent(ctx context.Context, next *delivery, content spool.
 	}
 	var opening []*target
 	s.combineBatches(content.Batches, func(batch source.Batch) {
-		destination, isNew := s.selectTarget(ctx, batch.Schema, now)
-		if isNew {
+		destination := s.selectTarget(batch.Schema, now)
+		if !destination.isOpening && !overtakesBacklog {
+			s.openTarget(ctx, destination)
 			opening = append(opening, destination)
 		}
 		s.writeBatch(ctx, next, destination, batch)

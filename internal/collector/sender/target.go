@@ -17,6 +17,8 @@ type target struct {
 	// write is nil while the schema is being opened or checked. Only the goroutine of Run clears it.
 	write  atomic.Pointer[WriteFunc]
 	usedAt time.Time
+	// isOpening is set from the start of the first attempt on.
+	isOpening bool
 	// isAttempted is closed after the first attempt to open the schema.
 	isAttempted chan struct{}
 
@@ -33,15 +35,31 @@ type target struct {
 
 func (t *target) isWritable() bool { return t.write.Load() != nil && !t.isHeldBack }
 
-// selectTarget starts to open a new schema.
-func (s *Sender) selectTarget(ctx context.Context, schema source.Schema, now time.Time) (_ *target, isNew bool) {
-	if known := s.targets[schema]; known != nil {
-		known.usedAt = now
-		return known, false
+// selectTarget returns the target of schema. A new one waits for openTarget.
+func (s *Sender) selectTarget(schema source.Schema, now time.Time) *target {
+	selected := s.targets[schema]
+	if selected == nil {
+		selected = &target{schema: schema, isAttempted: make(chan struct{})}
+		s.targets[schema], s.waitingTargets = selected, append(s.waitingTargets, selected)
 	}
-	device, _, _, _ := schema.Decode() // Destination.Open reports an invalid schema.
-	added, previous := &target{schema: schema, usedAt: now, isAttempted: make(chan struct{})}, s.lastTargets[device.Name]
-	s.targets[schema], s.lastTargets[device.Name] = added, added
+	selected.usedAt = now
+	return selected
+}
+
+func (s *Sender) openWaitingTargets(ctx context.Context) {
+	for _, waiting := range s.waitingTargets {
+		if !waiting.isOpening {
+			s.openTarget(ctx, waiting)
+		}
+	}
+	s.waitingTargets = nil
+}
+
+// openTarget starts to open the schema of added.
+func (s *Sender) openTarget(ctx context.Context, added *target) {
+	device, _, _, _ := added.schema.Decode() // Destination.Open reports an invalid schema.
+	previous := s.lastTargets[device.Name]
+	s.lastTargets[device.Name], added.isOpening = added, true
 	s.openers.Go(func() {
 		if previous != nil { // The first of a device's configurations gets the plain names.
 			task.System.Wait(ctx, previous.isAttempted)
@@ -49,14 +67,13 @@ func (s *Sender) selectTarget(ctx context.Context, schema source.Schema, now tim
 		markAttempted := sync.OnceFunc(func() { close(added.isAttempted) })
 		s.retry(ctx, "cannot open the streams of a device: its frames stay buffered", func() error {
 			defer markAttempted()
-			write, err := s.destination.Open(ctx, schema)
+			write, err := s.destination.Open(ctx, added.schema)
 			if err == nil {
 				s.enableTarget(added, write)
 			}
 			return err
 		})
 	})
-	return added, true
 }
 
 // suspendTarget follows a failed write. It checks the target before the next one, because a refusal also fails the writes of other targets.
