@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/selection"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -211,6 +212,15 @@ func (r *derivedRunner) findDeletableStart(ctx context.Context, index int, histo
 	return max(keptBefore, histories.findExpiredEnd(presentIDs, planned.rule.tolerance)), err
 }
 
+// skipKeptWindow returns the first time from start on at which a deletion of a stream cuts none of its kept windows, which the owner would refuse.
+func (r *derivedRunner) skipKeptWindow(ctx context.Context, id series.StreamID, start int64) (int64, error) {
+	extents, err := r.connection.NewExecutor().Reader.WithStatistics().DescribeStatistics(ctx, []series.StreamID{id})
+	if err != nil || start <= extents[0].Span.Start || start >= extents[0].Span.End {
+		return start, err
+	}
+	return min(rollup.AlignAfter(start-1, int64(extents[0].Width)), extents[0].Span.End), nil
+}
+
 // emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.
 // An input that is merely missing is no reason, because the token can hide it.
 func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoint) error {
@@ -239,8 +249,11 @@ func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoin
 			}
 			output := histories[id].stream
 			start, err := r.raiseKeptBefore(ctx, output, histories.findExpiredEnd(record.InputIDs, maxTolerance))
+			if err == nil {
+				start, err = r.skipKeptWindow(ctx, id, start)
+			}
 			if err == nil && start < series.EndOfTime {
-				_, err = r.writer.DeleteInterval(ctx, *output, series.Interval{Start: start, End: series.EndOfTime})
+				err = r.deletePoints(ctx, *output, start)
 			}
 			if err != nil {
 				return err
@@ -255,5 +268,18 @@ func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoin
 				"stream", histories[id].stream.Name)
 		}
 	}
-	return r.writer.Flush(ctx)
+	return nil
+}
+
+// deletePoints only logs a refusal, which must not stop the other derived streams.
+func (r *derivedRunner) deletePoints(ctx context.Context, output series.Stream, start int64) error {
+	ack, err := r.writer.DeleteInterval(ctx, output, series.Interval{Start: start, End: series.EndOfTime})
+	if err == nil {
+		err = ack.Wait(ctx)
+	}
+	if series.HasCode(err, series.CodeInvalid) {
+		r.logger.Error("a derived stream keeps its points, although an input was deleted; delete them yourself", "stream", output.Name, "error", err)
+		return nil
+	}
+	return err
 }
