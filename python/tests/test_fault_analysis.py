@@ -32,4 +32,8 @@ def test_report_agrees_with_the_recordings_and_the_manual(client: phasordb.Clien
         }
         actual = {row: float(report[site][row]) for row in expected}
         assert actual == pytest.approx(expected, abs=0.005)
+        per_unit = magnitudes / np.median(magnitudes, axis=0)
+        sag_times = recording.iloc[:, 0][(per_unit < 0.9).any(axis=1)]
+        assert report[site]["its minimum, per unit"] == f"{per_unit.min():.3f}"
+        assert report[site]["duration, ms"] == f"{(sag_times.max() - sag_times.min()) / 1e6 + 1e3 / 120:.0f}"
     assert report.to_string() in (REPOSITORY / "docs/python.md").read_text(encoding="utf-8")
