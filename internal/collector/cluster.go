@@ -67,7 +67,7 @@ func (c *Cluster) Connect(ctx context.Context) (err error) {
 	return err
 }
 
-// ClaimStreams implements Store.
+// ClaimStreams implements Store. It only reads a stream whose Tags are nil: the streams of a device always have some.
 func (c *Cluster) ClaimStreams(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
 	var err error
 	if claimed := slices.DeleteFunc(slices.Clone(streams), func(stream series.Stream) bool { return stream.Tags == nil }); len(claimed) > 0 {

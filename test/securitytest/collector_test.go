@@ -21,6 +21,7 @@ func (c *securedCluster) testCollector(t *testing.T) {
 	store := &collector.Cluster{Dial: func(context.Context) (*client.Client, error) { return s.Client, nil }}
 	require.NoError(t, store.Connect(ctx))
 	permitted, forbidden := []series.Stream{series.Named("east::pmu1/V")}, []series.Stream{series.Named("east::pmu10/V")}
+	permitted[0].Tags, forbidden[0].Tags = map[string]string{"kind": "analog"}, map[string]string{"kind": "analog"}
 	_, err := store.ClaimStreams(ctx, forbidden)
 	requireCode(t, series.CodeForbidden, err)
 	_, err = store.ClaimStreams(ctx, permitted)
