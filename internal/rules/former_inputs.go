@@ -13,7 +13,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/selection"
-	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -215,10 +214,10 @@ func (r *derivedRunner) findDeletableStart(ctx context.Context, index int, histo
 // skipKeptWindow returns the first time from start on at which a deletion of a stream cuts none of its kept windows, which the owner would refuse.
 func (r *derivedRunner) skipKeptWindow(ctx context.Context, id series.StreamID, start int64) (int64, error) {
 	extents, err := r.connection.NewExecutor().Reader.WithStatistics().DescribeStatistics(ctx, []series.StreamID{id})
-	if err != nil || start <= extents[0].Span.Start || start >= extents[0].Span.End {
+	if err != nil {
 		return start, err
 	}
-	return min(rollup.AlignAfter(start-1, int64(extents[0].Width)), extents[0].Span.End), nil
+	return extents[0].FindNextBound(start), nil
 }
 
 // emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.

@@ -120,6 +120,14 @@ type Extent struct {
 	Width time.Duration
 }
 
+// FindNextBound returns the first time from start on that is known to divide no rollup.
+func (e Extent) FindNextBound(start int64) int64 {
+	if start <= e.Span.Start || start >= e.Span.End {
+		return start
+	}
+	return min(AlignAfter(start-1, int64(e.Width)), e.Span.End)
+}
+
 // Summarize returns the summary of rollups, which are in time order.
 func Summarize(rollups []Rollup) (total summary.Summary) {
 	for index := range rollups {
