@@ -2,6 +2,7 @@ package task
 
 import (
 	"context"
+	"runtime"
 	"math/rand/v2"
 	"time"
 )
@@ -36,6 +37,10 @@ func (systemDriver) Select(channels Channels) int {
 }
 
 func (systemDriver) Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 { // With testing/synctest, concurrent receives from expired timers crash the race detector of Go 1.26.
+		runtime.Gosched()
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
