@@ -144,7 +144,7 @@ func (r *receiver) executeCommand(ctx context.Context, frame c37118.Frame) error
 			r.logger.Warn("a request has no answer, because the configuration fits only CFG-3", "id_code", frame.IDCode)
 			return nil
 		}
-		return r.writeFrames(reply.EncodeAsConfig())
+		return r.writeFrames(reply.EncodeAsPortableConfig())
 	}
 	return nil
 }

@@ -88,6 +88,8 @@ var identityScale = Scale{Multiplier: 1, Divisor: 1}
 type fieldReader struct {
 	data        []byte
 	isTruncated bool
+	// visitName, unless nil, is called before each name.
+	visitName func()
 }
 
 func (r *fieldReader) readBytes(size int) []byte {
@@ -107,6 +109,9 @@ func (r *fieldReader) readUint32() uint32 { return binary.BigEndian.Uint32(r.rea
 func (r *fieldReader) readFloat32() float32 { return math.Float32frombits(r.readUint32()) }
 
 func (r *fieldReader) readName(frameType FrameType) string {
+	if r.visitName != nil {
+		r.visitName()
+	}
 	if frameType == TypeConfig3 {
 		return string(r.readBytes(int(r.readBytes(1)[0])))
 	}
