@@ -129,12 +129,9 @@ func (w *comtradeWriter) appendValues(buffer []byte, channels comtradeChannels, 
 	bitOffset := 8 * len(buffer)
 	buffer = append(buffer, make([]byte, channels.countDigitalBytes())...)
 	for _, index := range channels.digitalIndexes {
-		column := &w.columns[index]
-		if value := float64(math.Float32frombits(binary.LittleEndian.Uint32(cells[4*index:]))); !math.IsNaN(value) {
-			column.state = uint16(value)
-		}
-		for bit := range column.bitCount {
-			buffer[bitOffset/8] |= byte(column.state>>bit&1) << (bitOffset % 8)
+		word := uint16(math.Float32frombits(binary.LittleEndian.Uint32(cells[4*index:])))
+		for bit := range w.columns[index].bitCount {
+			buffer[bitOffset/8] |= byte(word>>bit&1) << (bitOffset % 8)
 			bitOffset++
 		}
 	}

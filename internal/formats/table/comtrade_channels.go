@@ -20,16 +20,12 @@ const (
 type comtradeColumn struct {
 	Column
 	minimum, maximum float32 // Of the finite values.
-	hasAbsentValue   bool
 	// minInterval is the least time between two values in nanoseconds, or 0 without two. lastTime applies if hasValue is set.
 	minInterval uint64
 	lastTime    int64
 	hasValue    bool
-	// bitCount is the number of its digital channels. It becomes 0 at a value that they cannot represent.
+	// bitCount is the number of its digital channels. It becomes 0 at a value that they cannot represent, such as an absent one.
 	bitCount int
-	// state is the last value that was written to the digital channels, which have no marker for an absent one.
-	// It starts as the first value, so that the channels have no edge there.
-	state uint16
 }
 
 func newCOMTRADEColumn(column Column) comtradeColumn {
@@ -40,9 +36,7 @@ func (c *comtradeColumn) observeValue(value float64) {
 	if rounded := float32(value); math.Abs(float64(rounded)) <= math.MaxFloat32 {
 		c.minimum, c.maximum = min(c.minimum, rounded), max(c.maximum, rounded)
 	}
-	if math.IsNaN(value) {
-		c.hasAbsentValue = true
-	} else if c.bitCount > 0 && (value < 0 || value >= float64(int(1)<<c.bitCount) || value != math.Trunc(value)) {
+	if c.bitCount > 0 && (value < 0 || value >= float64(int(1)<<c.bitCount) || value != math.Trunc(value)) {
 		c.bitCount = 0
 	}
 }
@@ -55,9 +49,6 @@ func (c *comtradeColumn) observePoint(timestamp int64, value float64) error {
 	if interval := uint64(timestamp - c.lastTime); c.hasValue && (c.minInterval == 0 || interval < c.minInterval) {
 		c.minInterval = interval
 	}
-	if !c.hasValue && c.bitCount > 0 {
-		c.state = uint16(value)
-	}
 	c.lastTime, c.hasValue = timestamp, true
 	if math.Abs(float64(float32(value))) >= math.MaxFloat32 && !math.IsInf(value, 0) {
 		return series.Errorf(series.CodeInvalid, "stream %q has the value %v, which exceeds the float32 of COMTRADE; select another format", c.Name, value)
@@ -66,7 +57,7 @@ func (c *comtradeColumn) observePoint(timestamp int64, value float64) error {
 }
 
 // hasAnalogChannel is false only if one digital channel represents the column completely.
-func (c *comtradeColumn) hasAnalogChannel() bool { return c.bitCount != 1 || c.hasAbsentValue }
+func (c *comtradeColumn) hasAnalogChannel() bool { return c.bitCount != 1 }
 
 // comtradeChannels lists the indexes of the columns that have an analog channel, and of those that have digital ones.
 type comtradeChannels struct {

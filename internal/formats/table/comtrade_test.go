@@ -106,12 +106,16 @@ func TestCOMTRADEHasASampleRateOnlyIfItReproducesEveryTime(t *testing.T) {
 	}
 }
 
-func TestCOMTRADEDigitalChannelHasNoEdgeAtItsFirstValue(t *testing.T) {
-	_, data := encodeCOMTRADE(t, []Column{{Name: "breaker", BitNames: []string{""}}}, series.Rows{
-		Times: []int64{firstTime, firstTime + 1}, Columns: []series.Cells{{Values: []float64{math.NaN(), 1}}},
-	})
-	if actual, expected := data[12:14]+data[26:], "\x01\x00\x01\x00"; actual != expected {
-		t.Errorf("the digital words are %q, expected %q", actual, expected)
+func TestCOMTRADEInventsNoDigitalValue(t *testing.T) {
+	for _, values := range [][]float64{{math.NaN(), math.NaN()}, {math.NaN(), 1}, {1, math.NaN()}} {
+		for _, bitCount := range []int{1, digitalWordBits} {
+			lines, data := encodeCOMTRADE(t, []Column{{Name: "breaker", BitNames: make([]string, bitCount)}}, series.Rows{
+				Times: []int64{firstTime, firstTime + 1}, Columns: []series.Cells{{Values: values}},
+			})
+			if !strings.HasPrefix(lines[0], "1,breaker,,,NONE") || len(data) != 2*(recordHeaderBytes+4) {
+				t.Errorf("values %v give the configuration %q and %d bytes, expected only an analog channel", values, lines, len(data))
+			}
+		}
 	}
 }
 
@@ -124,11 +128,11 @@ func TestCOMTRADEKeepsAnAnalogChannelWhereADigitalOneWouldLoseValues(t *testing.
 		Times:   []int64{firstTime, firstTime + 1},
 		Columns: []series.Cells{{Values: []float64{1, 0}}, {Values: []float64{1, math.NaN()}}, {Values: []float64{1, 2}}},
 	})
-	expected := []string{"1,gap,,,NONE,1,0,0,1,1,1,1,P", "2,other,,,NONE,1,0,0,1,2,1,1,P", "1,complete,,,0", "2,gap_2,,,0"}
-	if !slices.Equal(lines[:4], expected) {
-		t.Errorf("the channels are %q, expected %q", lines[:4], expected)
+	expected := []string{"1,gap,,,NONE,1,0,0,1,1,1,1,P", "2,other,,,NONE,1,0,0,1,2,1,1,P", "1,complete,,,0"}
+	if !slices.Equal(lines[:3], expected) {
+		t.Errorf("the channels are %q, expected %q", lines[:3], expected)
 	}
-	if actual, expected := data[16:18]+data[34:], "\x03\x00\x02\x00"; actual != expected {
+	if actual, expected := data[16:18]+data[34:], "\x01\x00\x00\x00"; actual != expected {
 		t.Errorf("the digital words are %q, expected %q", actual, expected)
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"iter"
 	"math"
 	"path"
-	"regexp"
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/series"
@@ -79,15 +79,12 @@ func (q *Quantity) isRectangularPart() bool {
 	})
 }
 
-// bitFieldNamePattern matches names such as "Digital 1", "PMU_STAT" and "Status Flags".
-var bitFieldNamePattern = regexp.MustCompile(`(^|[^A-Za-z])(?i:digitals?|digital ?words?|stat|status|flags)([^A-Za-z]|$)`)
-
 // isBitField reports whether a value between two samples of stream has no meaning.
 func isBitField(stream series.Stream) bool {
 	if kind := stream.Tags["kind"]; kind != "" {
 		return slices.Contains([]string{"status", "digital", "boolean", "time_quality"}, kind)
 	}
-	return stream.Tags["unit"] == "" && bitFieldNamePattern.MatchString(path.Base(stream.BaseName()))
+	return stream.Tags["unit"] == "" && textformat.IsBitFieldName(path.Base(stream.BaseName()))
 }
 
 func (r *Resampling) getMaxDistance() int64 {
