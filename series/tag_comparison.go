@@ -1,6 +1,7 @@
 package series
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -40,6 +41,25 @@ func parseDecimal(text string) (number float64, isNumber bool) {
 	return number, err == nil && decimalPattern.MatchString(text)
 }
 
+// splitDecimal takes a number that parseDecimal accepts, and returns it as sign times 0.digits times 10 to the power of exponent.
+func splitDecimal(text string) (sign int, exponent int64, digits string) {
+	mantissa, exponentText, _ := strings.Cut(strings.ToLower(strings.TrimSpace(text)), "e")
+	exponent, _ = strconv.ParseInt(exponentText, 10, 32) // It is 0 without an exponent, and saturates.
+	whole, fraction, _ := strings.Cut(strings.TrimLeft(mantissa, "+-"), ".")
+	digits = strings.TrimLeft(whole+fraction, "0")
+	if sign = min(len(digits), 1); mantissa[0] == '-' {
+		sign = -sign
+	}
+	return sign, exponent + int64(len(digits)-len(fraction)), strings.TrimRight(digits, "0")
+}
+
+// compareExactly orders two decimal numbers whose float64 values can be equal, as those of long serial numbers are.
+func compareExactly(first, second string) int {
+	sign, exponent, digits := splitDecimal(first)
+	otherSign, otherExponent, otherDigits := splitDecimal(second)
+	return cmp.Or(cmp.Compare(sign, otherSign), sign*cmp.Or(cmp.Compare(exponent, otherExponent), strings.Compare(digits, otherDigits)))
+}
+
 // Validate returns an error with CodeInvalid unless c has a key, a known operator, and a value that the operator accepts.
 func (c TagComparison) Validate() error {
 	_, isNumber := parseDecimal(c.Value)
@@ -66,12 +86,16 @@ func (c TagComparison) evaluate(stream Stream) (bool, error) {
 		return false, Errorf(CodeInvalid, "tag %.64q: stream %q has the value %.64q, which is not a decimal number; correct that tag, or narrow the selection",
 			c, stream.WithCanonicalName().Name, text)
 	}
+	order := cmp.Compare(actual, bound)
+	if isNumber && order == 0 && text != c.Value {
+		order = compareExactly(text, c.Value)
+	}
 	switch {
 	case !isNumber:
 		return c.Operator == NotEqual, nil
-	case actual < bound:
+	case order < 0:
 		return c.Operator == Less || c.Operator == LessOrEqual || c.Operator == NotEqual, nil
-	case actual > bound:
+	case order > 0:
 		return c.Operator == Greater || c.Operator == GreaterOrEqual || c.Operator == NotEqual, nil
 	default:
 		return c.Operator == LessOrEqual || c.Operator == GreaterOrEqual, nil

@@ -23,7 +23,7 @@ type tagFileFlags struct {
 	DryRun      bool   `help:"With --file, print the changes instead of making them."`
 	SkipUnknown bool   `help:"With --file, update the other streams if some do not exist."`
 	Encoding    string `help:"With --file, the encoding unless it is UTF-8 or has a byte order mark, such as windows-1252."`
-	DecimalMark string `placeholder:"CHARACTER" help:"With --file, a comma stores a cell such as 13,8 as 13.8, and a point keeps it."`
+	DecimalMark string `placeholder:"CHARACTER" help:"With --file, a comma stores 13,8 as 13.8 and 132.790 as 132790, and a point keeps both."`
 }
 
 func (f *tagFileFlags) readRows() (_ []tableimport.TagRow, err error) {
@@ -65,7 +65,11 @@ func planTags(rows []tableimport.TagRow, stored []*series.Stream) (plan tagPlan,
 		}
 		changes := map[string]string{}
 		for column, value := range row.Tags {
-			if key := selectKey(column); stream.Tags[key] != value {
+			key, err := selectKey(column)
+			if err != nil {
+				return plan, err
+			}
+			if stream.Tags[key] != value {
 				changes[key] = value
 			}
 		}
@@ -79,21 +83,33 @@ func planTags(rows []tableimport.TagRow, stored []*series.Stream) (plan tagPlan,
 	return plan, nil
 }
 
-// mapStoredKeys maps each key of the tags of stored to itself, and its other spellings to one such key.
-// Otherwise the column "Unit" would add a tag beside "unit", which queries use.
-func mapStoredKeys(stored []*series.Stream) func(column string) (key string) {
-	isStored, foldedKeys := map[string]bool{}, map[string]string{}
+// mapStoredKeys returns the function that selects the tag of a column. A title in lower case is its own key.
+// Any other means the tag that queries read, or else one of stored. Otherwise "Unit" would add a tag beside "unit".
+func mapStoredKeys(stored []*series.Stream) func(title string) (key string, _ error) {
+	isStored, foldedKeys, queryKeys := map[string]bool{}, map[string]string{}, map[string]string{}
 	for _, stream := range stored {
 		for key := range cmp.Or(stream, &series.Stream{}).Tags {
 			folded := strings.ToLower(key)
 			isStored[key], foldedKeys[folded] = true, max(foldedKeys[folded], key)
 		}
 	}
-	return func(column string) string {
-		if isStored[column] {
-			return column
+	return func(title string) (string, error) {
+		queryKey, isKnown := queryKeys[title]
+		if !isKnown {
+			queryKey = tableimport.FindQueryKey(title)
+			queryKeys[title] = queryKey
 		}
-		return cmp.Or(foldedKeys[strings.ToLower(column)], column)
+		switch {
+		case queryKey != "" && queryKey != title && isStored[title]:
+			return "", fmt.Errorf("the column %q can be the stored tag %[1]q, or %q, which queries read; call it %[2]q, "+
+				"or give the stored tag another key with --set and --remove", title, queryKey)
+		case queryKey != "":
+			return queryKey, nil
+		case isStored[title] || title == strings.ToLower(title):
+			return title, nil
+		default:
+			return cmp.Or(foldedKeys[strings.ToLower(title)], title), nil
+		}
 	}
 }
 
@@ -128,15 +144,19 @@ func (f *tagFileFlags) applyRows(ctx context.Context, connection *client.Client,
 		fmt.Fprintf(os.Stderr, "line %d: no stream is called %q\n", row.Line, row.Name)
 	}
 	counts := fmt.Sprintf("the tags of %d streams. Unchanged: %d. Unknown: %d.", len(plan.updates), len(rows)-len(plan.updates)-len(plan.unknown), len(plan.unknown))
+	if f.DryRun {
+		if err := plan.printChanges(); err != nil {
+			return err
+		}
+	}
 	switch {
-	case f.DryRun:
-		err = plan.printChanges()
-		fmt.Println("Would update", counts)
-		return err
 	case len(plan.unknown) == len(rows):
 		return errors.New("none of the streams exists")
 	case len(plan.unknown) > 0 && !f.SkipUnknown:
 		return fmt.Errorf("%d of %d streams do not exist, so nothing has changed; --skip-unknown updates the others", len(plan.unknown), len(rows))
+	case f.DryRun:
+		fmt.Println("Would update", counts)
+		return nil
 	}
 	outcomes, err := connection.ApplyTagUpdates(ctx, plan.updates)
 	if err == nil {

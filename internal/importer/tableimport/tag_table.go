@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -20,11 +19,8 @@ const (
 	maxTagTableRowCount = 1_000_000
 )
 
-var (
-	// nameLabels are the titles of the column of stream names, in the order of preference.
-	nameLabels          = []string{"stream", "stream name", "stream_name", "name"}
-	decimalCommaPattern = regexp.MustCompile(`^[-+]?\d+,\d+([eE][-+]?\d+)?$`)
-)
+// nameLabels are the titles of the column of stream names, in the order of preference.
+var nameLabels = []string{"stream", "stream name", "stream_name", "name"}
 
 // TagRow is a row of a table of tags. Tags has its cells that are not empty.
 type TagRow struct {
@@ -93,6 +89,7 @@ type tagTable struct {
 	header       row
 	headerLabels string // The result of joinLabels.
 	nameIndex    int
+	queryKeys    []string // The result of FindQueryKey for each column.
 }
 
 // findTagHeader returns the first row that has one of nameLabels and another title, under any separator.
@@ -107,7 +104,7 @@ func findTagHeader(sample []byte) (tagTable, error) {
 				isNameLabel := func(label string) bool { return slices.Contains(labels, label) }
 				if index := slices.IndexFunc(nameLabels, isNameLabel); index >= 0 && len(labels) > 1 && next.line < best.header.line {
 					nameIndex := slices.IndexFunc(next.cells, func(cell string) bool { return trimLabel(cell) == nameLabels[index] })
-					best = tagTable{candidate, next, joinLabels(next), nameIndex}
+					best = tagTable{dialect: candidate, header: next, headerLabels: joinLabels(next), nameIndex: nameIndex}
 				}
 			}
 		}
@@ -116,12 +113,15 @@ func findTagHeader(sample []byte) (tagTable, error) {
 		return best, errors.New(`expected a header row with a column called "name" or "stream", and one column for each tag`)
 	}
 	for index, cell := range best.header.cells {
-		if slices.ContainsFunc(best.header.cells[:index], func(other string) bool { return isNonBlank(cell) && trimLabel(other) == trimLabel(cell) }) {
+		queryKey := FindQueryKey(best.header.cell(index))
+		isRepeated := slices.ContainsFunc(best.header.cells[:index], func(other string) bool { return isNonBlank(cell) && trimLabel(other) == trimLabel(cell) })
+		if isRepeated || queryKey != "" && slices.Contains(best.queryKeys, queryKey) {
 			return best, fmt.Errorf("line %d: the header has two columns called %.64q", best.header.line, cell)
 		}
 		if index > 4*series.MaxTagCount {
 			return best, fmt.Errorf("line %d: the header has %d columns, and a stream can have %d tags", best.header.line, len(best.header.cells), series.MaxTagCount)
 		}
+		best.queryKeys = append(best.queryKeys, queryKey)
 	}
 	return best, nil
 }
@@ -133,18 +133,18 @@ func (t tagTable) parseRow(next row, decimalMark string) (TagRow, error) {
 		if err := cmp.Or(importer.CheckEncoding([]byte(key)), importer.CheckEncoding([]byte(value))); err != nil {
 			return parsed, err
 		}
-		switch isCommaNumber := decimalCommaPattern.MatchString(value); {
+		if err := t.checkDittoMarks(next.cells[index]); err != nil {
+			return parsed, err
+		}
+		switch {
 		case index == t.nameIndex || value == "":
 		case key == "":
 			return parsed, fmt.Errorf("column %d has the value %.64q, but no title on line %d", index+1, value, t.header.line)
-		case spreadsheetErrorPattern.MatchString(value):
-			return parsed, fmt.Errorf("column %q has the spreadsheet error %q; correct or empty that cell", key, value)
-		case isCommaNumber && decimalMark == "":
-			return parsed, fmt.Errorf("column %q has %q; pass --decimal-mark , to store such numbers with a point, or --decimal-mark . to keep the text", key, value)
-		case isCommaNumber && decimalMark == ",":
-			parsed.Tags[key] = strings.Replace(value, ",", ".", 1)
 		default:
-			parsed.Tags[key] = value
+			var err error
+			if parsed.Tags[key], err = t.parseTagValue(value, t.queryKeys[index], decimalMark); err != nil {
+				return parsed, fmt.Errorf("column %q %w", key, err)
+			}
 		}
 	}
 	if parsed.Name == "" {

@@ -30,8 +30,15 @@ func TestTagTableVariants(t *testing.T) {
 
 func TestTagTableErrors(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                          `a column called "name"`,
-		"signal,kv\na,1\n":          `a column called "name"`,
+		"":                       `a column called "name"`,
+		"signal,kv\na,1\n":       `a column called "name"`,
+		"name,bay\na,\"\nb,\"\n": "line 2: the cell \"\\nb,\" is a ditto mark",
+		"bay,name\n\",a\n\",b\n": "ditto mark",
+		"name,bay,kv\na,\",\"\n": "ditto mark",
+		"name,bay\na,\"\"\"\"\n": "ditto mark",
+		"name;kv\na;132.790\n":   "groups thousands",
+		"name;kv\na;1.234,5\n":   "--decimal-mark",
+		"name,status_stream,Status Stream\na,b,c\n": "two columns",
 		"name,kv\n":                 "no row follows",
 		"name,kv,KV\na,1,2\n":       `line 1: the header has two columns called "KV"`,
 		"name,kv\na,1\n\na,2\n":     `line 4: the tag "kv" of "a" is "2", but line 2 has "1"`,
@@ -45,5 +52,18 @@ func TestTagTableErrors(t *testing.T) {
 	} {
 		_, err := ReadTagTable(strings.NewReader(text), Options{})
 		require.ErrorContains(t, err, expected, text)
+	}
+}
+
+func TestTagValuesAreStoredAsQueriesReadThem(t *testing.T) {
+	for _, test := range []struct{ title, cell, decimalMark, expected string }{
+		{"kv", "132.790", ",", "132790"}, {"kv", "-1.234.567,5", ",", "-1234567.5"}, {"kv", "1 234,5", ",", "1234.5"}, {"kv", "132.790", ".", "132.790"},
+		{"Nominal", "132,790.5", "", "132790.5"}, {"nominal", "132,790", ".", "132790"}, {"nominal", "132 790", ",", "132790"}, {"nominal", "132'790", "", "132790"},
+		{"buses", "101,102", ".", "101,102"}, {"address", "192.168.100.200", ",", "192.168.100.200"}, {"version", "1.2", ",", "1.2"}, {"scale", "0.125", "", "0.125"},
+		{"Side", "Secondary", "", "secondary"},
+	} {
+		rows, err := ReadTagTable(strings.NewReader("name;"+test.title+"\na;"+test.cell+"\n"), Options{DecimalMark: test.decimalMark})
+		require.NoError(t, err, test)
+		require.Equal(t, test.expected, rows[0].Tags[test.title], test)
 	}
 }
