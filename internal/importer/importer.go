@@ -39,6 +39,16 @@ const (
 	KindStatus  = "status"
 )
 
+// Origin says whether a CSV file can be an export of PhasorDB that has lost its metadata file.
+type Origin int
+
+// The origins. A ProbableExport has the default times of an export, and whole stream names.
+const (
+	OtherOrigin Origin = iota
+	PossibleExport
+	ProbableExport
+)
+
 // Run is a sequence of points of one stream, in file order.
 type Run struct {
 	// Name is that of the stream, without the prefix.
@@ -52,6 +62,7 @@ type Run struct {
 	HasCalibration bool
 	// HasUnknownOrigin is set if the file does not show whether the values are those of a device, or were converted from them.
 	HasUnknownOrigin bool
+	Origin           Origin
 	// Skew is the delay of a COMTRADE channel, which the times include.
 	Skew time.Duration
 	// TimeResolution, if not 0, is the unit to which an export rounded the times.

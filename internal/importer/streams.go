@@ -134,6 +134,9 @@ func (t *streamTable) addStreams(ctx context.Context, runs []Run) error {
 	} else if err != nil {
 		return fmt.Errorf("read the tags of %d streams: %w", len(runs), err)
 	}
+	if err := t.checkMissingMetadata(ctx, runs, stored); err != nil {
+		return err
+	}
 	for index, run := range runs {
 		stream := t.byRunName[run.Name]
 		if stored[index] != nil {
@@ -184,12 +187,49 @@ func (t *streamTable) checkUnstatedScale(run Run, stored series.Stream) error {
 	if !run.HasUnknownOrigin || t.SkipStreamCheck {
 		return nil
 	}
+	if key := t.findUnstatedConversion(run, stored); key != "" {
+		return fmt.Errorf("the existing stream %q has the tag %s=%s, and the file does not state whether that applies to its values; "+
+			"if it does, pass --skip-stream-check, and otherwise another --prefix", stored.Name, key, stored.Tags[key])
+	}
+	return nil
+}
+
+// findUnstatedConversion returns a tag by which quantities convert the values of stored, and that the stream of run would lack, or "".
+func (t *streamTable) findUnstatedConversion(run Run, stored series.Stream) (key string) {
 	for _, key := range scaleTagKeys {
 		identity, isCalibration := identityCalibration[key]
 		value := cmp.Or(stored.Tags[key], identity)
 		if (isCalibration && value != identity || key == "side" && value == "secondary") && t.byRunName[run.Name].Tags[key] == "" {
-			return fmt.Errorf("the existing stream %q has the tag %s=%s, and the file does not state whether that applies to its values; "+
-				"if it does, pass --skip-stream-check, and otherwise another --prefix", stored.Name, key, value)
+			return key
+		}
+	}
+	return ""
+}
+
+// checkMissingMetadata returns an error if an export without its metadata would create a stream that may lack a calibration.
+// The exported stream, whose name the column has, shows whether it had one. stored has the existing stream of each of runs, or nil.
+func (t *streamTable) checkMissingMetadata(ctx context.Context, runs []Run, stored []*series.Stream) error {
+	var suspects []Run
+	var sourceIDs []series.StreamID
+	for index, run := range runs {
+		if run.Origin != OtherOrigin && stored[index] == nil && !t.SkipStreamCheck {
+			suspects, sourceIDs = append(suspects, run), append(sourceIDs, series.IDFromName(run.Name))
+		}
+	}
+	if len(suspects) == 0 {
+		return nil
+	}
+	sources, err := t.DescribeStreams(ctx, sourceIDs)
+	if series.HasCode(err, series.CodeForbidden) {
+		sources = make([]*series.Stream, len(suspects))
+	} else if err != nil {
+		return fmt.Errorf("read the tags of %d streams: %w", len(suspects), err)
+	}
+	for index, run := range suspects {
+		isStated := slices.ContainsFunc(scaleTagKeys, func(key string) bool { return t.byRunName[run.Name].Tags[key] != "" })
+		if source := sources[index]; source == nil && run.Origin == ProbableExport && !isStated || source != nil && t.findUnstatedConversion(run, *source) != "" {
+			return fmt.Errorf("the file has the form of an export, but no metadata file FILE-metadata.json, so %q could lose its calibration; "+
+				"restore that file, export as Parquet, state the tags with --tag, or pass --skip-stream-check to store the values as they are", run.Name)
 		}
 	}
 	return nil

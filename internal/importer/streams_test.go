@@ -108,3 +108,27 @@ func TestUnitThatCannotBeComparedIsRefused(t *testing.T) {
 	destination.SkipStreamCheck = true
 	require.NoError(t, resolveRun(Run{Name: "a", Unit: "kV"}))
 }
+
+func TestExportWithoutItsMetadataCreatesNoStreamThatMayLackACalibration(t *testing.T) {
+	for index, test := range []struct {
+		origin               Origin
+		sourceTags, flagTags tags
+		isRefused            bool
+	}{
+		{ProbableExport, nil, nil, true}, {ProbableExport, tags{"scale": "600"}, tags{"unit": "V"}, true}, {PossibleExport, tags{"side": "secondary"}, nil, true},
+		{ProbableExport, tags{"unit": "V"}, nil, false}, {ProbableExport, nil, tags{"unit": "V"}, false}, {ProbableExport, tags{"scale": "600"}, tags{"scale": "600"}, false},
+		{PossibleExport, nil, nil, false}, {OtherOrigin, tags{"scale": "600"}, nil, false},
+	} {
+		destination := Destination{Prefix: "copy", Tags: test.flagTags}
+		destination.DescribeStreams = func(_ context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+			if ids[0] == series.IDFromName("pmu/VA") && test.sourceTags != nil {
+				return []*series.Stream{{Tags: test.sourceTags}}, nil
+			}
+			return []*series.Stream{nil}, nil
+		}
+		for _, destination.SkipStreamCheck = range []bool{false, true} {
+			_, err := newStreamTable(destination).resolveRuns(t.Context(), []Run{{Name: "pmu/VA", Origin: test.origin}})
+			require.Equal(t, test.isRefused && !destination.SkipStreamCheck, err != nil, "case %d: %v", index, err)
+		}
+	}
+}

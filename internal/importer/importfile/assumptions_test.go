@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/importer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,12 +22,13 @@ func TestCOMTRADEGapIsReadModuloTheTimestampPeriod(t *testing.T) {
 }
 
 func TestCSVWithoutMetadataHasTheStoredValues(t *testing.T) {
-	schema := table.Schema{IsJoin: true, Columns: []table.Column{{Name: "VA.magnitude", Tags: map[string]string{"scale": "600"}}}}
+	schema := table.Schema{IsJoin: true, Columns: []table.Column{{Name: "pmu/VA.magnitude", Tags: map[string]string{"scale": "600"}}}}
 	rows := series.Rows{Times: []int64{noon}, Columns: []series.Cells{{Values: []float64{120}}}}
 	result, err := importFiles(t, Options{}, "file", exportTable(t, "csv", schema, rows))
 	require.NoError(t, err)
-	run := result.runs["VA.magnitude"]
+	run := result.runs["pmu/VA.magnitude"]
 	require.Equal(t, []float64{120}, run.Points.Values)
 	require.Empty(t, run.Tags)
 	require.True(t, run.HasUnknownOrigin) // So a stream with a calibration refuses it.
+	require.Equal(t, importer.ProbableExport, run.Origin)
 }

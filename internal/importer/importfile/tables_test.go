@@ -142,8 +142,8 @@ func TestOnlyBooleanColumnsGetTheKindBoolean(t *testing.T) {
 func TestWordsGetTheKindOfABitField(t *testing.T) {
 	expected := map[string]string{"Digital 1": "digital", "Alarms": "digital", "STAT": "status", "Stator": "", "status/count": "", "Digital gain": ""}
 	for _, file := range []string{
-		"Time,Digital 1,Alarms,STAT,Stator,status/count,Digital gain\n@,15,0x000F,2,3,4,1.5\n",
-		"Time,Signal,Value\n@,Digital 1,15\n@,Alarms,0x000F\n@,STAT,2\n@,Stator,3\n@,status/count,4\n@,Digital gain,1.5\n",
+		"Time,Digital 1,Alarms,STAT,Stator,status/count,Digital gain\n@,5,0x000F,2,3,4,1.5\n",
+		"Time,Signal,Value\n@,Digital 1,5\n@,Alarms,0x000F\n@,STAT,2\n@,Stator,3\n@,status/count,4\n@,Digital gain,1.5\n",
 	} {
 		result, err := importFiles(t, Options{}, "file", strings.ReplaceAll(file, "@", "2024-02-01 12:00"))
 		require.NoError(t, err)

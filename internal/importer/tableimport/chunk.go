@@ -70,11 +70,12 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 // buildBatch converts c.runs to c.batch.Runs.
 func (c *chunk) buildBatch() {
 	c.batch.Runs = c.batch.Runs[:0]
+	origin := c.layout.findOrigin()
 	for _, run := range c.runs {
 		c.batch.Runs = append(c.batch.Runs, importer.Run{
 			Name: run.Name, Unit: cmp.Or(run.rowUnit, run.Unit), Kind: run.kind, Key: run.key, Points: run.points,
 			Tags: c.layout.metadata[run.index].Tags, IsPrimary: c.layout.isExport && c.layout.metadata[run.index].Tags["side"] == "",
-			HasCalibration: c.layout.isExport, HasUnknownOrigin: !c.layout.isExport,
+			HasCalibration: c.layout.isExport, HasUnknownOrigin: !c.layout.isExport, Origin: origin,
 		})
 	}
 	for runs := range slices.Chunk(c.batch.Runs, len(c.layout.values)) {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/formats/csvw"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/importer"
+	"github.com/phasordb/phasordb/series"
 )
 
 // This file recognizes PhasorDB's exports, whose column names are arbitrary and so imply nothing about the layout.
@@ -35,6 +37,21 @@ func (l *layout) detectExport(rows []row, survey survey, options Options) Option
 		options.TimeUnit = cmp.Or(options.TimeUnit, time.Nanosecond)
 	}
 	return options
+}
+
+// findOrigin returns how far a file without metadata looks like the export of streams with the names of its columns.
+func (l *layout) findOrigin() importer.Origin {
+	hasStreamName := func(column Column) bool {
+		return strings.Contains(strings.TrimSuffix(column.Name, "["+column.Unit+"]"), "/") || strings.Contains(column.Name, series.KeySeparator)
+	}
+	switch {
+	case !l.resemblesExport || l.isExport || len(l.keys) > 0:
+		return importer.OtherOrigin
+	case textformat.IsDate(l.sample.data[0].cell(0)) && hasStreamName(l.values[0]) && hasStreamName(l.values[len(l.values)-1]):
+		return importer.ProbableExport
+	default: // Many programs write Unix nanoseconds, or plain names.
+		return importer.PossibleExport
+	}
 }
 
 // isExportedRow reports whether each cell has the text that an export gives its number.

@@ -68,7 +68,7 @@ func TestKeyColumnsAreDetected(t *testing.T) {
 		"named events":    {"t,Name,f|@0,start,1|@1,sag,2", "f 0:1 1000:2"},
 		"changing text":   {"t,Breaker,f|@0,open,5|@1,closed,6|@2,open,7", "f 0:5 1000:6 2000:7"},
 		"sparse tag":      {"t,f,Tag|@0,1,|@1,2,sag|@2,3,|@3,4,swell|@4,5,", "f 0:1 1000:2 2000:3 3000:4 4000:5"},
-		"flagged repeats": {"t,Status,f|@0,0,1|@1,0,2|@0,16,3|@1,16,4", "Status 0:0 1000:0 0:16 1000:16 f 0:1 1000:2 0:3 1000:4"},
+		"flagged repeats": {"t,Status,f|@0,0,1|@1,0,2|@0,8,3|@1,8,4", "Status 0:0 1000:0 0:8 1000:8 f 0:1 1000:2 0:3 1000:4"},
 	} {
 		t.Run(name, func(t *testing.T) { checkPoints(t, test[0], Options{}, test[1]) })
 	}

@@ -30,7 +30,7 @@ type Column struct {
 
 	index         int
 	parserIndex   int    // The element of layout.times that gives the times of the values.
-	radix         int    // 10, 16, ambiguousRadix or presumedDecimal.
+	radix         int    // 10, 16, ambiguousRadix, presumedDecimal or unknownWordRadix.
 	isGeneric     bool   // The name is one such as "Value", which adds nothing to a key.
 	isNumeric     bool   // The cells are numbers in a columnar file, and need no parsing.
 	hasUnitColumn bool   // The column at layout.unitIndex gives the unit of each cell.
@@ -53,6 +53,7 @@ type layout struct {
 
 	// sampleKeys has the keys of the rows of the sample, and sampleStreamKeys those with a value in a generic column.
 	sampleKeys, sampleStreamKeys map[string]bool
+	valueIndexes                 map[string]int // The element of values that has each name.
 
 	cellWidths     []int // The result of measureCellWidths, or nil if short rows are allowed.
 	unnamedIndexes []int // The columns that have no name, and are empty in the sample.
@@ -221,7 +222,7 @@ func (l *layout) describeStream(column Column, key string, row row) Column {
 	if column.isGeneric {
 		stream.Unit = cmp.Or(findUnit(stream.Name), column.Unit)
 		if column.radix == 10 && !column.isNumeric && l.radixes[column.Name] == 0 && wordNamePattern.MatchString(key) {
-			stream.radix = cmp.Or(l.radixes[AllWords], presumedDecimal)
+			stream.radix = cmp.Or(l.radixes[AllWords], selectUnknownRadix(key))
 		}
 	} else {
 		stream.Name += "/" + column.Name

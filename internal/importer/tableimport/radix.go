@@ -2,9 +2,12 @@ package tableimport
 
 import (
 	"fmt"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
 
 // AllWords is the name in Options.Radixes for all columns with a name such as "Status" or "Digital 1".
@@ -16,7 +19,10 @@ const (
 	ambiguousRadix = -1
 	// presumedDecimal marks a column of status words whose sample does not show a radix.
 	// Its cells are accepted unless they have the form of a hexadecimal word, such as 0800, 2048 or 21e0.
+	// It applies to names such as "Quality", which often have small decimal numbers.
 	presumedDecimal = -2
+	// unknownWordRadix is ambiguousRadix for a bit field. It also accepts the words that can only be decimal, such as 32768.
+	unknownWordRadix = -3
 )
 
 var (
@@ -67,8 +73,16 @@ func (l *layout) selectRadix(column Column) int {
 	case !isNamed, l.resemblesExport && isStreamName, hasDecimalWord && !hasLetter && !hasLongWord:
 		return 10
 	default:
-		return presumedDecimal
+		return selectUnknownRadix(column.Name)
 	}
+}
+
+// selectUnknownRadix returns the radix of words whose cells show none. Those of a bit field can be hexadecimal without padding, as 800 can.
+func selectUnknownRadix(name string) int {
+	if textformat.IsBitFieldName(path.Base(name)) {
+		return unknownWordRadix
+	}
+	return presumedDecimal
 }
 
 func hasHexadecimalPrefix(cell string) bool {
@@ -92,7 +106,8 @@ func (c *Column) parseCell(cell, decimalMark string) (value float64, ok bool, er
 		return value, ok, nil
 	}
 	value, ok = parseValue(cell, decimalMark)
-	if c.radix == ambiguousRadix || c.radix == presumedDecimal && ok && resemblesHexadecimal(cell) {
+	isUnknownWord := c.radix == unknownWordRadix && ok && len(cell) > 1 && !decimalWordPattern.MatchString(cell)
+	if c.radix == ambiguousRadix || isUnknownWord || c.radix == presumedDecimal && ok && resemblesHexadecimal(cell) {
 		if word, isWord := parseHexadecimal(cell); isWord && (!ok || word != value) {
 			return 0, false, fmt.Errorf("%q may be a hexadecimal word; pass --radix %q or --radix %q, with %s as the name for all status and digital words",
 				cell, c.Name+"=16", c.Name+"=10", AllWords)

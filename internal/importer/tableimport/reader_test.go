@@ -213,6 +213,12 @@ func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
 		{"b", "0000", "00E1", 0, "--radix"},
 		{"b", "0800", "C000", 0, "--radix"},
 		{"Status", "800", "C000", 0, "--radix"},
+		{"Status", "0", "800", 0, "--radix"},
+		{"DigitalInput1", "1", "10", 0, "--radix"},
+		{"Status", "0", "20000", 0, "--radix"},
+		{"Status", "0", "9", 0, "500:0 1000:9"},
+		{"Status", "0", "0x800", 0, "500:0 1000:2048"},
+		{"Flagstaff kV", "230", "229", 0, "500:230 1000:229"},
 	} {
 		options := Options{}
 		if test.radix != 0 {

@@ -12,6 +12,10 @@ import (
 )
 
 func (l *layout) recordSampleKeys() {
+	l.valueIndexes = make(map[string]int, len(l.values))
+	for index, column := range l.values {
+		l.valueIndexes[column.Name] = index
+	}
 	l.sampleKeys, l.sampleStreamKeys = map[string]bool{}, map[string]bool{}
 	for _, row := range l.sample.data {
 		key := string(appendKey(nil, row, l.keys))
@@ -33,7 +37,7 @@ func (l *layout) tagStatusStreams(runs []importer.Run) {
 		if l.isExport || !hasKeyName && !hasPlacementKey && !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
 			continue
 		}
-		siblingNames, exists := statusname.ListCandidates(column.Name, column.Unit), l.hasValueColumn
+		siblingNames, exists := statusname.ListCandidates(column.Name, column.Unit), func(name string) bool { _, isColumn := l.valueIndexes[name]; return isColumn }
 		if hasKeyName {
 			siblingNames, exists = statusname.ListCandidates(runs[index].Name, runs[index].Unit), func(key string) bool { return l.sampleKeys[key] }
 		}
@@ -49,8 +53,8 @@ func (l *layout) tagStatusStreams(runs []importer.Run) {
 		// A query is refused if a stream has either tag and no status stream exists.
 		hasSiblingStream := hasSibling && slices.ContainsFunc(siblingNames, func(key string) bool { return l.sampleStreamKeys[key] })
 		for _, name := range statusNames {
-			statusIndex := slices.IndexFunc(l.values, func(other Column) bool { return other.Name == name })
-			if statusIndex >= 0 && (hasSiblingStream || len(runs[statusIndex].Points.Times) > 0) {
+			statusIndex, isColumn := l.valueIndexes[name]
+			if isColumn && (hasSiblingStream || len(runs[statusIndex].Points.Times) > 0) {
 				tags := map[string]string{"status_stream": runs[statusIndex].Name}
 				if hasSibling || hasKeyName && !l.sampleKeys[path.Dir(siblingNames[0])] {
 					tags = map[string]string{statusname.ColumnTag: name}
