@@ -24,8 +24,8 @@ func TestOpenStrings(t *testing.T) {
 	t.Run("Ambiguous", func(t *testing.T) {
 		for _, middle := range []string{
 			`e path="C:\records\" 1`, `e note="open 1`, `e note="open\`, `e a="closed",b="open`, `e,size=5" note="open`,
-			"e note=\"open\nm f=9 9\ne note=\"", "e note=\"text\nm f=9 9\n\" 1", "e,host= note=\"text\nm,site=Ōhau f=9 9\n\" 1",
-			"e note=\"text\n  m\\ n f\\ g=9\n\" 1", "e note=\"text\nmore\",other=\"open", "e note=\"open 1\ne note=\"closed\" 2",
+			"e note=\"open\nm f=9 9\ne note=\"", "e note=\"open 1\nm f=9 9\ne note=open\" 1", "e,host= note=\"text\nm,site=Ōhau f=9 9\n\" 1",
+			"e note=\"text\n  m\\ n f\\ g=9\ne note=x\"", "e note=\"text\nm f=9 9\n\" x", "e note=\"text\nmore\",other=\"open", "e note=\"open 1\ne note=\"closed\" 2",
 		} {
 			times, err := parse(t, middle)
 			require.True(t, series.HasCode(err, series.CodeInvalid), middle)
@@ -38,6 +38,8 @@ func TestOpenStrings(t *testing.T) {
 			`# a="b`, `e,a="b note="closed"`, `e note="a\"b\\" 1`, `e note="m f=9\nm f=9" 1`, "e note=\"a stack trace\nof three\nlines\" 1",
 			"e note=\"disk failed\nretrying now\",host=\"a\" 1",
 			"e note=\"started\nlevel=info msg=ready\nafter count=3 retries\n\" 1",
+			"e note=\"trip\nrelay stage=2\ncleared\" 1", "e note=\"text\nm f=9 9\n\" 1", "e note=\"text\n  m\\ n f\\ g=9\n\" 1",
+			"e note=\"trip\nrelay stage=1\nrelay stage=2\",host=\"a\" 1", "e n=1.5i,note=\"Ōhau\r\nm f=9 9\r\nend\"\r",
 		} {
 			times, err := parse(t, middle)
 			require.NoError(t, err, middle)
