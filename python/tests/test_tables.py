@@ -133,6 +133,39 @@ def test_polars(tables: phasordb.Tables, expected: pd.DataFrame, row_counts: lis
     require_equal(tables.scan_with_polars("windows").collect().to_pandas(), compute_windows(expected))
 
 
+def test_filters_on_values_follow_the_rules_of_the_engine(client: phasordb.Client, name: str) -> None:
+    client.write_frame(pd.DataFrame({name: [1, 200, np.nan, np.inf, -0.0]}, TIMES[:5]), keep_nan=True)
+    with client.open_tables(stream=[name], width="10ms") as opened:
+        connection = duckdb.connect()
+        opened.register_in_duckdb(connection)
+        connection.sql("CREATE TABLE copied AS FROM points")
+        assert connection.sql("SELECT count(*) FROM points WHERE value > 100").fetchall() == [(3,)]
+        for condition in ["value >= 100", "value <= 'inf'", "value = 'nan'", "value IN (0, 1)", "NOT value < 5"]:
+            actual, expected = (
+                connection.sql(f"SELECT count(*) FROM {table} WHERE {condition}").fetchall()
+                for table in ("points", "copied")
+            )
+            assert actual == expected, condition
+        assert connection.sql("SELECT count(*) FROM points JOIN copied USING (value)").fetchall() == [(5,)]
+        assert len(opened.scan_with_polars().filter((pl.col("value") > 100) & (pl.col("name") == name)).collect()) == 3
+        windows, is_high = opened.scan_with_polars("windows"), pl.col("mean") > 100
+        assert len(windows.filter(is_high).collect()) == len(windows.collect().filter(is_high))
+
+
+def test_duckdb_separates_tags_that_differ_in_letter_case(client: phasordb.Client, name: str) -> None:
+    client.write_frame(pd.DataFrame({name: 50.0}, TIMES[:1]), tags={name: {"Unit": "G2", "unit": "Hz", "unit_2": "x"}})
+    connection = duckdb.connect()
+    with client.open_tables(stream=[name]) as opened, pytest.warns(UserWarning, match="'Unit' is the column 'Unit_3'"):
+        opened.register_in_duckdb(connection)
+    assert connection.sql("SELECT unit, unit_2, Unit_3 FROM streams").fetchall() == [("Hz", "x", "G2")]
+
+
+def test_old_polars_is_refused(tables: phasordb.Tables, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pl, "__version__", "1.40.0")
+    with pytest.raises(ImportError, match="at least"):
+        tables.scan_with_polars()
+
+
 def test_pushdown_among_many_streams(client: phasordb.Client, name: str, row_counts: list[int]) -> None:
     names = [f"{name}/{index:04}" for index in range(2500)]
     client.write_frame(pd.DataFrame([range(len(names))], TIMES[:1], names))

@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import collections
 import functools
+import itertools
+import re
 import types
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent import futures
 from typing import TYPE_CHECKING, Any, Literal, Self, cast
@@ -39,6 +42,32 @@ PREFETCHED_PARTITION_COUNT = 3
 MAX_PUSHED_NAMES = 10_000
 MAX_LISTED_STREAMS = 100_000
 MAX_PARTITION_ROWS = 2**31 - 1
+# Earlier releases can truncate the times of a filter to microseconds. pyproject.toml has the same bound.
+MIN_POLARS_VERSION = (1, 43, 2)
+
+
+def list_float_columns(schema: pa.Schema) -> list[str]:
+    """Return the columns whose filters an engine must evaluate itself, because it orders NaN last and Arrow does not.
+
+    Each is multiplied by 1, which changes no value, and through which no filter is pushed down.
+    """
+    return [field.name for field in schema if pa.types.is_floating(field.type)]
+
+
+def rename_similar_columns(table: pa.Table) -> pa.Table:
+    """Give a suffix to the columns whose names differ only in letter case from another. One in lower case keeps it."""
+    names: list[str] = table.column_names
+    reserved = {name.lower() for name in names}
+    used: set[str] = set()
+    for index, name in sorted(enumerate(names), key=lambda item: item[1] != item[1].lower()):
+        if name.lower() in used:
+            candidates = (f"{name}_{number}" for number in itertools.count(2))
+            names[index] = next(candidate for candidate in candidates if candidate.lower() not in reserved)
+            reserved.add(names[index].lower())
+            message = f"DuckDB ignores letter case, so the tag {name!r} is the column {names[index]!r}"
+            warnings.warn(message, stacklevel=3)
+        used.add(name.lower())
+    return table.rename_columns(names)
 
 
 def read_partition(client: Client, schema: pa.Schema, partition: Partition) -> pa.Table:
@@ -88,6 +117,8 @@ class ScanDataset(ds.Dataset):  # type: ignore[misc]
     ) -> Iterator[pa.RecordBatch]:
         bounds = None
         if filter is not None:
+            # This raises an error if the engine has pushed down a filter that Arrow could evaluate differently.
+            self._schema.empty_table().drop_columns(list_float_columns(self._schema)).filter(filter)
             bounds = _pushdown.widen_time_sets(filter, _pushdown.EXTREME_OFFSETS)
             filter = _pushdown.widen_time_sets(filter, _pushdown.ALL_OFFSETS)
 
@@ -139,18 +170,26 @@ class Tables:
 
     def register_in_duckdb(self, connection: duckdb.DuckDBPyConnection) -> None:
         """Create the views streams, points and, with a width, windows. Their times are in UTC, without a zone."""
-        connection.register("streams", self.streams)
+        connection.register("streams", rename_similar_columns(self.streams))
         names: list[TableName] = ["points"] if self._width is None else ["points", "windows"]
         for name in names:
             # DuckDB would silently truncate a time with a zone to microseconds.
             schema = self._get_schema(name).set(1, pa.field("time", pa.timestamp("ns")))
-            connection.register(name, ScanDataset(self, name, schema))
+            floats = ", ".join(f'"{column}" * 1.0::DOUBLE AS "{column}"' for column in list_float_columns(schema))
+            connection.register(
+                name, connection.from_arrow(ScanDataset(self, name, schema)).project(f"* REPLACE ({floats})")
+            )
 
     def scan_with_polars(self, name: TableName = "points") -> polars.LazyFrame:
         """Return a table whose filters on name and time select what is read."""
         import polars
 
-        return polars.scan_pyarrow_dataset(ScanDataset(self, name, self._get_schema(name)))
+        if tuple(map(int, re.findall(r"\d+", polars.__version__))) < MIN_POLARS_VERSION:
+            expected = ".".join(map(str, MIN_POLARS_VERSION))
+            raise ImportError(f"polars {polars.__version__} can omit rows, expected at least {expected}")
+        schema = self._get_schema(name)
+        scan = polars.scan_pyarrow_dataset(ScanDataset(self, name, schema))
+        return scan.with_columns(polars.col(column) * 1.0 for column in list_float_columns(schema))
 
     def read_with_dask(self, name: TableName = "points") -> dask.dataframe.DataFrame:
         """Return a frame whose partitions the workers read from the cluster. They receive the client's token."""
