@@ -40,6 +40,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [96 M points/s, and 256 nodes](decisions/scale.md)
 - [Where the time goes at full size](decisions/where-the-time-goes.md)
 - [Where the time goes at full size](decisions/where-the-time-goes.md)
+- [The owner compares names, and reads them only for chosen IDs](decisions/owner-compares-names.md)
 
 ### Load and memory
 
@@ -72,6 +73,9 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Continuing in one of two sites](decisions/promotion.md)
 - [One comparison of histories](decisions/one-comparison-of-histories.md)
 - [An object store in each site](decisions/a-store-in-each-site.md)
+- [Which history is current](decisions/current-history.md)
+- [Losses that a further attempt did not fix](decisions/remaining-config-store-losses.md)
+- [Reading one page of a segment's header](decisions/paged-segment-index.md)
 
 ### Storage
 
@@ -90,6 +94,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Telling the object store from its copy](decisions/object-store-identity.md)
 - [Incomplete copies of the object store](decisions/incomplete-store-copies.md)
 - [Defective replies of S3 servers, and credentials](decisions/defective-s3-servers.md)
+- [Flushes during the absence of a store](decisions/flushes-during-an-absence.md)
 
 ### Queries
 
@@ -112,6 +117,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Correcting tags](decisions/tag-updates.md)
 - [The web page](decisions/web-page.md)
 - [Tables for existing engines](decisions/engine-tables.md)
+- [The base of a relative search is a median of samples](decisions/median-of-samples.md)
 
 ### Collector and files
 
@@ -140,6 +146,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [The history of cluster events](decisions/cluster-events.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Serve only format version 4 and later](decisions/oldest-served-version.md)
+- [Which reads wait for their audit entry](decisions/durable-export-entries.md)
 
 ### Testing and the structure of the code
 

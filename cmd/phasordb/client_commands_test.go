@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
@@ -101,6 +104,23 @@ func TestClientCommands(t *testing.T) {
 		}
 	})
 	t.Run("RecordedEvents", func(t *testing.T) { testRecordedEvents(t, runner) })
+	t.Run("DeletionsOfManyStreamsShareAuditObjects", func(t *testing.T) {
+		const streamCount = 600
+		var names []string
+		for index := range streamCount {
+			names = append(names, fmt.Sprint("many/", index))
+		}
+		content := "time," + strings.Join(names, ",") + "\n2024-01-31T12:00:00Z" + strings.Repeat(",1", streamCount) + "\n"
+		require.NoError(t, os.WriteFile(filepath.Join(runner.directory, "many.csv"), []byte(content), 0o600))
+		runner.runCommand(t, "import", "many.csv")
+		require.Equal(t, streamCount, strings.Count(runner.runCommand(t, append([]string{"delete", "--all"}, names...)...), ": deleted\n"))
+		var objectCount int
+		require.NoError(t, filepath.WalkDir(filepath.Join(runner.cluster.GetObjectDirectory(), "audit"), func(_ string, _ fs.DirEntry, err error) error {
+			objectCount++
+			return err
+		}))
+		require.Less(t, objectCount, streamCount/2)
+	})
 }
 
 // findPython returns $PHASORDB_TEST_PYTHON, an interpreter with pyarrow and pandas, or skips the test.

@@ -42,11 +42,10 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 			return err
 		}
 		writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
-		for _, stream := range streams {
-			if err := c.deleteFrom(ctx, writer, stream, interval); err != nil {
-				return fmt.Errorf("delete from stream %q: %w", stream.Name, err)
+		for batch := range slices.Chunk(streams, maxPendingDeletions) {
+			if err := c.deleteFromAll(ctx, writer, batch, interval); err != nil {
+				return err
 			}
-			fmt.Printf("%s: deleted\n", stream.Name)
 		}
 		return nil
 	})
@@ -76,15 +75,30 @@ func (c *deleteCommand) checkStreamsExist(ctx context.Context, connection *clien
 	return err
 }
 
-func (c *deleteCommand) deleteFrom(ctx context.Context, writer *client.Writer, stream series.Stream, interval series.Interval) (err error) {
-	var ack *client.Ack
-	if c.All {
-		ack, err = writer.DeleteStream(ctx, stream)
-	} else {
-		ack, err = writer.DeleteInterval(ctx, stream, interval)
+// maxPendingDeletions bounds the deletions that share commandWriteTimeout.
+const maxPendingDeletions = 256
+
+// deleteFromAll prints each stream whose deletion is acknowledged, also after a failure.
+func (c *deleteCommand) deleteFromAll(ctx context.Context, writer *client.Writer, streams []series.Stream, interval series.Interval) (firstError error) {
+	acks, errs := make([]*client.Ack, len(streams)), make([]error, len(streams))
+	writer.CombineWrites(func() {
+		for index, stream := range streams {
+			if c.All {
+				acks[index], errs[index] = writer.DeleteStream(ctx, stream)
+			} else {
+				acks[index], errs[index] = writer.DeleteInterval(ctx, stream, interval)
+			}
+		}
+	})
+	for index, stream := range streams {
+		if errs[index] == nil {
+			errs[index] = acks[index].Wait(ctx)
+		}
+		if errs[index] == nil {
+			fmt.Printf("%s: deleted\n", stream.Name)
+		} else if firstError == nil {
+			firstError = fmt.Errorf("delete from stream %q: %w", stream.Name, errs[index])
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return ack.Wait(ctx)
+	return firstError
 }

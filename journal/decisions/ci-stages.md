@@ -80,3 +80,32 @@ Smaller reservations for the sequential packages were tried on 2 CPUs with the r
 
 `go test ./...` had grown to 358 s on 2 cores of a busy host, 130 of them in the simulation. It now runs 25 of the 100 seeds, and fewer scenarios. CI runs all of them with the tag `e2e`.
 The gain is not confirmed: the only later run shared its cores with other work, and had used 550 s of CPU time when it was stopped after 400 s.
+
+## One pool for the host
+
+A run on a host that withheld much of its CPU time failed eight tests after 2,966 s, with `race_unit`, `deployment` and `expensive_requests` beside the fault tests.
+
+| Failure | Cause |
+| --- | --- |
+| `TestGrowToSixAndShrink` | A [bug of the product](../bugs/config-store/removed-member-panics.md), now fixed |
+| The test of a failed aggregator | Starvation reproduces it: on 3 shared CPUs at the full rate, the writes that expire after 150 ms were not acknowledged for 30 s. The original message is lost |
+| The test of a rollback of etcd | Its setup raises the revision by about 400 sequential commits, and the log shows them progressing when its 30 s ended |
+| The test of expensive requests | A join waited for memory until the documented timeout, and got `overloaded` |
+| The test of deletions at the limit of descriptors | A dial on loopback timed out in its setup |
+| `TestSiteLoss`, and the tests of imported events and of replaced replicas | The first exceeded 30 s by up to 1.2 s, and the second timed out in a query. The message of the third is lost |
+
+Only the first two rows were reproduced. That the others were starved is an inference from their logs, and from their passing in the next run. Stalls under saturation remain a known issue of the product.
+
+| Change | Reason |
+| --- | --- |
+| The pool has one lock for each CPU of the host, in one directory | Runs with another `TMPDIR` or `GOMAXPROCS` each claimed the whole host |
+| A reservation follows the number of processes | A cluster of three sites had as many CPUs as the default one |
+| A further cluster starts only while its CPUs are idle | A reservation cannot know what the host withholds |
+| `etcdmember` and the tests of network faults reserve CPUs | They ran beside the pool |
+| No step runs beside the fault tests | See above |
+
+Servers are not pinned, because a cluster that exceeds its reservation for a moment is better served by the free quarter.
+
+The next run took 41 minutes, 1,644 s of them in the cluster tests, while the host withheld up to 28%. All 210 fault and operations tests passed. The CPUs were about half idle,
+and the sequential packages used under 3 of their 6 CPUs, so those now reserve 4. That run failed in four other places. Three were ordinary mistakes. In the fourth, the Go runtime crashed:
+goroutines of one `synctest` bubble received from expired timers at once, and so shared a context of the race detector. That cause is from reading the runtime. A sleep without a duration now creates no timer.

@@ -190,6 +190,21 @@ def test_write_leaves_a_silent_node_within_10_seconds(server: ScriptedServer) ->
         assert executor.submit(client.write_table, TABLE).result(timeout=10) == 1
 
 
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="a node is probed only until the headers of its reply")
+def test_call_leaves_a_node_that_pauses_within_its_reply(
+    server: ScriptedServer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("phasordb._transport.PROBE_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr("phasordb._transport.PROBE_TIMEOUT_SECONDS", 1)
+    server.replies = [format_reply(200, '{"point_count": 1}')]
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as listener:
+        client = phasordb.Client([f"http://127.0.0.1:{listener.getsockname()[1]}", server.url])
+        result = executor.submit(client.write_table, TABLE)
+        with listener.accept()[0] as connection:
+            connection.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+            assert result.result(timeout=4) == 1
+
+
 def test_write_waits_for_a_busy_node(server: ScriptedServer, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("phasordb._transport.PROBE_INTERVAL_SECONDS", 0.01)
     probes = threading.Semaphore(0)

@@ -33,7 +33,7 @@ var buildOnce = sync.OnceValue(func() error { return localcluster.BuildBinary(co
 // Main runs the tests of a package that has one cluster at a time. It first waits for the CPUs
 // of that cluster, so the wait counts against no timeout of a test.
 func Main(m *testing.M) {
-	reservation, err := cpupool.Reserve(FullLoadCPUCount)
+	reservation, err := cpupool.Reserve(packageCPUCount)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	LightLoadCPUCount = 2
 	FullLoadCPUCount  = 4
+	// packageCPUCount is for the sequential tests of a package, most of which have a light load.
+	packageCPUCount = 3
 )
 
 // waiterMutex admits one waiter for each process, so a package with many tests does not starve the others.

@@ -59,8 +59,12 @@ func TestBackupOfADamagedLeafFailsUntilItIsRepaired(t *testing.T) {
 	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))
 	require.NoError(t, err)
 	require.NoError(t, c.KillAll())
-	opened := clustertest.Start(t, localcluster.Config{NodeCount: 1, ObjectStoreURL: localcluster.FileURL(destination), OpensBackup: true})
-	writes.requireFirstFrames(opened.URL(), writes.frameCount.Load())
+	config := localcluster.Config{DataDirectory: t.TempDir(), NodeCount: 1, ObjectStoreURL: localcluster.FileURL(destination), OpensBackup: true}
+	for range 2 { // The second start repeats the command line of the first.
+		opened := clustertest.Start(t, config)
+		writes.requireFirstFrames(opened.URL(), writes.frameCount.Load())
+		require.NoError(t, opened.Stop())
+	}
 }
 
 func TestBackupOverwritesNoObjectThatThePreviousOneNeeds(t *testing.T) {

@@ -43,6 +43,7 @@ func TestOutputs(t *testing.T) {
 	t.Run("threshold", f.testChangedThreshold)
 	t.Run("unsuitable", f.testUnsuitableDevices)
 	t.Run("foreign", f.testForeignChangesOfADerivedStream)
+	t.Run("KnownIssueLateSamples", f.testLateSamples)
 	t.Run("renamed", f.testRenamedRule)
 	t.Run("duplicates", f.testDuplicateCollectors)
 	t.Run("ratio", f.testChangedRatio)

@@ -3,12 +3,16 @@
 package outputtest
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func formatAlarm(name, expression string, receiver *webhook, keys string) string {
@@ -128,4 +132,25 @@ func (f *fixture) testForeignChangesOfADerivedStream(t *testing.T) {
 	rules = f.startCommand(t, "rules", writeFile(t, formatDerivedStream("foreign", "("+expression+") * 57.3", "derived/foreign/difference", "")))
 	rules.waitForLog(t, "correct its tags")
 	require.Error(t, rules.Wait())
+}
+
+// A collector sends the frames of an outage after its live ones.
+func (f *fixture) testLateSamples(t *testing.T) {
+	value, receiver := newStream("alarm/late/value"), startWebhook(t)
+	f.writePoints(t, value, []int64{1}, 60)
+	f.startCommand(t, "rules", writeFile(t, formatAlarm("late", `"alarm/late/value"`, receiver, "below = 59"))).waitForLog(t, "evaluating alarms")
+	start := time.Now().UnixNano()
+	f.writePoints(t, value, []int64{start + 3e6, start + 4e6}, 58, 60)
+	receiver.waitForEvents(t, "raised 58", "cleared 60")
+	f.writePoints(t, value, []int64{start + 1e6, start + 2e6}, 57, 60)
+	f.writePoints(t, value, []int64{start + 5e6}, 56)
+	hasValue := func(expected float64) bool {
+		return slices.ContainsFunc(receiver.listEvents(), func(event alarmEvent) bool { return event.Value == expected })
+	}
+	require.Eventually(t, func() bool { return hasValue(56) }, waitTimeout, pollInterval)
+	var err error
+	if !hasValue(57) {
+		err = errors.New("the late sample has raised no alarm")
+	}
+	expectedfailure.RequireFailure(t, err, "raised no alarm")
 }

@@ -3,10 +3,12 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestTrackerReportsTheOldestRunningFlushAndHeldRoots(t *testing.T) {
@@ -46,4 +48,24 @@ func TestMissingObjectIsLostOnlyIfTheNodeIsNotFenced(t *testing.T) {
 	if whileFenced := isLost(s.ReadState); !whileOpen || whileUnknown || whileFenced {
 		t.Fatalf("the object is lost: open=%t unknown=%t fenced=%t, expected only the first", whileOpen, whileUnknown, whileFenced)
 	}
+}
+
+func TestKnownIssueEachMissingObjectListsTheConfigStore(t *testing.T) {
+	const readCount = 100
+	s := newQuietSimulation(t)
+	var listingCount int
+	guarded := NewTracker(s.Snapshot).GuardReads(s.Store, func(ctx context.Context) (*cluster.State, error) {
+		listingCount++
+		return s.ReadState(ctx)
+	})
+	for range readCount {
+		if _, err := guarded.ReadAt(t.Context(), "missing", 0, 1); !errors.Is(err, objectstore.ErrNotFound) {
+			t.Fatalf("the read returned %v, expected %v", err, objectstore.ErrNotFound)
+		}
+	}
+	var err error
+	if listingCount >= readCount {
+		err = fmt.Errorf("%d reads caused %d listings of the whole state", readCount, listingCount)
+	}
+	expectedfailure.RequireFailure(t, err, "listings of the whole state")
 }

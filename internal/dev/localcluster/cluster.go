@@ -78,7 +78,7 @@ type Config struct {
 	Secure bool
 	// Finalize makes Start raise the format version of data that an older release has stored.
 	Finalize bool
-	// OpensBackup makes Start restore a new config store from the data backup in the object store.
+	// OpensBackup makes the first Start restore a new config store from the data backup in the object store.
 	OpensBackup bool
 	// URL is published in cluster.json. It defaults to the comma-separated URLs of the nodes.
 	URL string
@@ -138,8 +138,8 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 			return nil, errors.Join(err, cluster.KillAll())
 		}
 	}
-	if config.OpensBackup {
-		if err := cluster.restoreConfigStore(ctx); err != nil {
+	if config.OpensBackup && !cluster.layout.HasOpenedBackup {
+		if err := cluster.openBackup(ctx); err != nil {
 			return nil, errors.Join(err, cluster.KillAll())
 		}
 	}

@@ -33,6 +33,7 @@ type layout struct {
 	RangeCount        int               `json:"range_count"`
 	PortBlocks        []portblock.Block `json:"port_blocks"`
 	Ports             map[string]int    `json:"ports"`
+	HasOpenedBackup   bool              `json:"has_opened_backup,omitempty"`
 
 	portsMutex   sync.Mutex
 	reservations []io.Closer

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -76,6 +77,14 @@ func (c *Cluster) damageAndRestoreConfigStore(ctx context.Context, damage func(n
 		return err
 	}
 	return c.WaitUntilReady(ctx)
+}
+
+func (c *Cluster) openBackup(ctx context.Context) error {
+	if err := c.restoreConfigStore(ctx); err != nil {
+		return err
+	}
+	c.layout.HasOpenedBackup = true
+	return writeJSON(filepath.Join(c.config.DataDirectory, layoutFileName), c.layout)
 }
 
 // restoreConfigStore starts the coordinators, which have no data, and runs the restore command.
