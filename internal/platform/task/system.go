@@ -2,8 +2,8 @@ package task
 
 import (
 	"context"
-	"runtime"
 	"math/rand/v2"
+	"runtime"
 	"time"
 )
 
