@@ -84,14 +84,14 @@ func (c comtradeChannels) countDigitalBytes() int {
 
 // formatLines returns the lines of a configuration that count and describe the channels.
 func (c comtradeChannels) formatLines(columns []comtradeColumn) []string {
-	var names []string
+	var names []channelName
 	for _, index := range c.analogIndexes {
-		names = append(names, columns[index].shortenExpression())
+		names = append(names, channelName{columns[index].Name, columns[index].IsComputed})
 	}
 	for _, index := range c.digitalIndexes {
 		names = columns[index].appendDigitalNames(names)
 	}
-	channelIDs := makeDistinct(names, func(name string) string { return toField(name, maxChannelIDLength) })
+	channelIDs := createChannelIDs(names)
 	lines := []string{fmt.Sprintf("%d,%dA,%dD", len(names), len(c.analogIndexes), c.digitalCount)}
 	for offset, index := range c.analogIndexes {
 		column := columns[index]
@@ -108,16 +108,6 @@ func (c comtradeChannels) formatLines(columns []comtradeColumn) []string {
 	return lines
 }
 
-// shortenExpression returns the name of the column. A long expression loses its middle, because its start names its function.
-func (c *comtradeColumn) shortenExpression() string {
-	const partLength = maxChannelIDLength/2 - 6 // It leaves room for the ellipsis and for a suffix of makeDistinct.
-	characters := []rune(c.Name)
-	if !c.IsComputed || len(characters) <= 2*partLength+len("...") {
-		return c.Name
-	}
-	return string(characters[:partLength]) + "..." + string(characters[len(characters)-partLength:])
-}
-
 // formatTransformer returns the primary factor, the secondary factor and the side of the values.
 func (c *comtradeColumn) formatTransformer() string {
 	if c.TransformerRatio == 0 {
@@ -126,12 +116,12 @@ func (c *comtradeColumn) formatTransformer() string {
 	return formatDecimal(c.TransformerRatio) + ",1,S"
 }
 
-func (c *comtradeColumn) appendDigitalNames(names []string) []string {
+func (c *comtradeColumn) appendDigitalNames(names []channelName) []channelName {
 	if c.bitCount == 1 {
-		return append(names, c.Name)
+		return append(names, channelName{text: c.Name})
 	}
 	for bit, name := range c.BitNames {
-		names = append(names, c.Name+"/"+cmp.Or(name, fmt.Sprint("bit", bit)))
+		names = append(names, channelName{text: c.Name + "/" + cmp.Or(name, fmt.Sprint("bit", bit))})
 	}
 	return names
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,10 +78,31 @@ func TestCOMTRADELineFrequencyIsThatOfTheStreams(t *testing.T) {
 
 func TestCOMTRADEChannelIDsStayDistinct(t *testing.T) {
 	suffix := strings.Repeat("x", maxChannelIDLength)
-	lines, _ := encodeCOMTRADE(t, []Column{{Name: "a;b"}, {Name: "a,b"}, {Name: "north" + suffix}, {Name: "south" + suffix}})
-	for index, expected := range []string{"a;b", "a;b_2", suffix, suffix[2:] + "_2"} {
+	lines, _ := encodeCOMTRADE(t, []Column{
+		{Name: "a;b"}, {Name: "a,b"}, {Name: "north" + suffix}, {Name: "south" + suffix}, {Name: suffix + "y"}, {Name: suffix + "y"},
+	})
+	excerpts := suffix[:32] + "..." + suffix[:37]
+	for index, expected := range []string{"a;b", "a;b_2", "north" + excerpts, "south" + excerpts, suffix[1:] + "y", suffix[3:] + "y_2"} {
 		if actual := strings.Split(lines[index], ",")[1]; actual != expected {
 			t.Errorf("channel %d has the ID %q, expected %q", index+1, actual, expected)
+		}
+	}
+}
+
+func TestCOMTRADEChannelIDsKeepTheDifferencesOfLongExpressions(t *testing.T) {
+	var columns []Column
+	var expectedPatterns []string
+	filler := strings.Repeat("é", 70)
+	for _, region := range []string{"north", "south"} {
+		for _, bay := range []string{"bay1", "bay2"} {
+			columns = append(columns, Column{Name: "real power " + filler + region + filler + bay + filler + "/pmu", IsComputed: true})
+			expectedPatterns = append(expectedPatterns, "^real power .*"+region+".*"+bay+".*/pmu$")
+		}
+	}
+	lines, _ := encodeCOMTRADE(t, columns)
+	for index, expected := range expectedPatterns {
+		if actual := strings.Split(lines[index], ",")[1]; !regexp.MustCompile(expected).MatchString(actual) || len([]rune(actual)) > maxChannelIDLength {
+			t.Errorf("channel %d has the ID %q, expected a match of %q in %d characters", index+1, actual, expected, maxChannelIDLength)
 		}
 	}
 }
