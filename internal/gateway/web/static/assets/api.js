@@ -7,31 +7,10 @@
 /** @typedef {Record<string, string | number | bigint | string[]>} Parameters An array repeats its parameter. */
 
 import { synchronizeClock } from "./clock.js";
+import { runQuery } from "./connections.js";
+import { adaptMessage } from "./messages.js";
 
 const TOKEN_KEY = "phasordb-token";
-// A browser opens six connections to a server. Queries can wait for a minute in an outage, so they leave some for the status.
-const MAX_QUERY_COUNT = 4;
-
-let queryCount = 0;
-/** @type {(() => void)[]} */
-const waitingQueries = [];
-
-/**
- * Runs send when fewer than MAX_QUERY_COUNT queries are in progress.
- * @template T
- * @param {() => Promise<T>} send
- */
-async function runQuery(send) {
-  if (queryCount < MAX_QUERY_COUNT) queryCount++;
-  else await new Promise((resolve) => waitingQueries.push(() => resolve(undefined)));
-  try {
-    return await send();
-  } finally {
-    const startNext = waitingQueries.shift();
-    if (startNext) startNext();
-    else queryCount--;
-  }
-}
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
 
@@ -65,7 +44,7 @@ export function encodeParameters(parameters) {
 }
 
 /** @param {Response} response */
-export const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
+const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
 
 /**
  * Returns the messages of the warning headers, and a sentence about those that did not fit.
@@ -76,7 +55,7 @@ function listWarnings(response) {
   const unescape = (escape, code) => (code.length > 1 ? String.fromCodePoint(parseInt(code.slice(1), 16)) : escape.slice(1));
   const messages = Array.from(getWarning(response).matchAll(/"((?:[^"\\]|\\.)*)"/g), ([, text]) => text.replace(/\\(u\w{4}|U\w{8}|x\w{2}|.)/g, unescape));
   const omittedCount = Number(response.headers.get("Phasordb-Warning-Count")) - messages.length;
-  return [...messages, ...(omittedCount > 0 ? [`and ${omittedCount} more warnings`] : [])];
+  return [...messages.map(adaptMessage), ...(omittedCount > 0 ? [`and ${omittedCount} more warnings`] : [])];
 }
 
 /** @param {string} warning The result of getWarning. */
@@ -93,7 +72,7 @@ function throwNoReply() {
  * @param {Parameters} parameters
  * @param {AbortSignal} [signal]
  */
-export async function fetchResponse(path, parameters, signal) {
+async function fetchResponse(path, parameters, signal) {
   const headers = new Headers(getToken() ? { Authorization: `Bearer ${getToken()}` } : {});
   const requestTimeMs = Date.now();
   const response = await fetch(`v1/${path}?${encodeParameters(parameters)}`, { headers, signal }).catch(throwNoReply);
@@ -106,9 +85,7 @@ export async function fetchResponse(path, parameters, signal) {
   const reply = JSON.parse(text);
   // The server's message for a missing token names an HTTP header and a command-line flag.
   const isSignedOut = reply.code === "unauthorized" && !getToken();
-  // The page has no controls for the parameters that this advice names.
-  const message = reply.message.replace(/; pass a tolerance.*/, ". The command phasordb export --tolerance can pair them.");
-  throw new ApiError(reply.code, isSignedOut ? "Choose Token to sign in." : message, reply.retryable);
+  throw new ApiError(reply.code, isSignedOut ? "Choose Token to sign in." : adaptMessage(reply.message), reply.retryable);
 }
 
 /**
@@ -117,10 +94,22 @@ export async function fetchResponse(path, parameters, signal) {
  * @param {Parameters} parameters
  * @param {AbortSignal} [signal]
  */
-export async function fetchBlob(path, parameters, signal) {
+export const fetchBlob = (path, parameters, signal) => runQuery(async () => {
   const response = await fetchResponse(path, parameters, signal);
-  return { blob: await response.blob().catch(throwNoReply), warning: getWarning(response) };
-}
+  return { blob: await response.blob().catch(throwNoReply), warnings: listWarnings(response) };
+}, signal);
+
+/**
+ * Returns the warnings of a successful reply, and discards its body.
+ * @param {string} path
+ * @param {Parameters} parameters
+ * @param {AbortSignal} [signal]
+ */
+export const fetchWarnings = (path, parameters, signal) => runQuery(async () => {
+  const response = await fetchResponse(path, parameters, signal);
+  await response.body?.cancel();
+  return listWarnings(response);
+}, signal);
 
 /**
  * Returns a reply in which times and widths are strings, which JSON.parse does not round.
@@ -134,7 +123,7 @@ export async function fetchJson(path, parameters, signal) {
     const response = await fetchResponse(path, parameters, signal);
     return { response, text: await response.text().catch(throwNoReply) };
   };
-  const { response, text } = await (path === "status" ? send() : runQuery(send));
+  const { response, text } = await (path === "status" ? send() : runQuery(send, signal));
   signal?.throwIfAborted();
   // The pattern cannot match inside a string, where every quote is escaped.
   const quoted = text.replace(/("(?:time|width|start|end|first|last)":)(-?\d+)/g, '$1"$2"').replace(/"times":\[[^\]]*\]/g, (member) => member.replace(/-?\d+/g, '"$&"'));

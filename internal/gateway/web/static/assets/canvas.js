@@ -4,13 +4,16 @@
 /** @import {Interval} from "./time.js" */
 /** @import {Sample, Trace} from "./trace.js" */
 import { getThemeColor } from "./dom.js";
-import { areOverlapping, getCenter, splitAtGaps } from "./trace.js";
+import { areOverlapping, getCenter, selectSamples, splitAtGaps } from "./trace.js";
 
 const LINE_WIDTH_PIXELS = 1.25;
 const OUTLINE_WIDTH_PIXELS = 1;
 const BAND_OPACITY = 0.25;
 const OUTLINE_OPACITY = 0.6;
 const SHADE_OPACITY = 0.25;
+// A loss below this fraction of the largest one in the view is fainter, so that scattered losses do not hide a long gap.
+const MINOR_LOSS_FRACTION = 0.1;
+const MINOR_LOSS_OPACITY = 0.06;
 const MIN_SHADE_WIDTH_PIXELS = 2;
 const POINT_RADIUS_PIXELS = 2.5;
 const SHORT_RUN_RADIUS_PIXELS = 1.5;
@@ -67,8 +70,12 @@ export function drawTraces(plot, view, lines) {
   context.clip();
   context.lineJoin = "bevel";
   const traces = lines.map(({ trace }) => trace);
-  shadeSamples(plot, view, traces, height, "missingCount", "--muted");
-  shadeSamples(plot, view, traces, height, "flaggedCount", "--warning");
+  shadeSamples(plot, view, traces, "--muted", MINOR_LOSS_OPACITY, () => ({ missingCount }) => Boolean(missingCount));
+  shadeSamples(plot, view, traces, "--muted", SHADE_OPACITY, (trace) => {
+    const maxCount = Math.max(1, ...selectSamples(trace, view).map(({ missingCount = 0 }) => missingCount));
+    return ({ missingCount = 0 }) => missingCount >= MINOR_LOSS_FRACTION * maxCount;
+  });
+  shadeSamples(plot, view, traces, "--warning", SHADE_OPACITY, () => ({ flaggedCount }) => flaggedCount > 0);
   for (const shape of shapes) drawBand(context, shape);
   for (const shape of shapes) drawLine(context, shape);
   for (const shape of shapes) drawMarkers(context, shape, width);
@@ -76,19 +83,22 @@ export function drawTraces(plot, view, lines) {
 }
 
 /**
- * Shades the times at which a sample of any of traces has the count. Consecutive samples form one area.
- * @type {(plot: uPlot, view: Interval, traces: Trace[], height: number, count: "flaggedCount" | "missingCount", colorName: string) => void}
+ * Shades the samples of each of traces that its filter accepts. Consecutive samples form one area.
+ * @type {(plot: uPlot, view: Interval, traces: Trace[], colorName: string, opacity: number, createFilter: (trace: Trace) => (sample: Sample) => boolean) => void}
  */
-function shadeSamples(plot, view, traces, height, count, colorName) {
+function shadeSamples(plot, view, traces, colorName, opacity, createFilter) {
+  const height = plot.bbox.height / uPlot.pxRatio;
   const context = plot.ctx;
   /** @param {bigint} time */
   const projectTime = (time) => plot.valToPos(Number(time - view.start), "x");
   context.beginPath();
-  for (const { samples, maxDistance } of traces) {
+  for (const trace of traces) {
+    const { samples, maxDistance } = trace;
+    const isShaded = createFilter(trace);
     samples.forEach((sample, index) => {
-      if (!sample[count]) return;
+      if (!isShaded(sample)) return;
       const next = samples[index + 1];
-      const isContinued = next?.[count] && Number(next.start - sample.start) <= maxDistance;
+      const isContinued = next && isShaded(next) && Number(next.start - sample.start) <= maxDistance;
       const shaded = { start: sample.start, end: isContinued ? next.end : sample.end };
       if (!areOverlapping(shaded, view)) return;
       const left = projectTime(shaded.start) - MIN_SHADE_WIDTH_PIXELS / 2;
@@ -96,7 +106,7 @@ function shadeSamples(plot, view, traces, height, count, colorName) {
     });
   }
   context.fillStyle = getThemeColor(colorName);
-  context.globalAlpha = SHADE_OPACITY;
+  context.globalAlpha = opacity;
   context.fill();
   context.globalAlpha = 1;
 }

@@ -1,7 +1,7 @@
 // The cluster view, which presents the reply of /v1/status.
 
 /** @import {Tone} from "./widgets.js" */
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger } from "./format.js";
 import { trackProgress } from "./progress.js";
 import { MILLISECOND, formatTime, roundDown } from "./time.js";
@@ -256,8 +256,5 @@ export function renderCluster(status, staleDetail) {
     nodes: createNodeTable(status), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
     coordinators: createCoordinatorTable(status), "cluster-events": createEventTable(status),
   };
-  for (const [id, content] of Object.entries(sections)) {
-    // An unchanged section keeps the user's text selection.
-    if (!content.isEqualNode(getElement(id).firstChild)) getElement(id).replaceChildren(content);
-  }
+  for (const [id, content] of Object.entries(sections)) updateChildren(getElement(id), content);
 }

@@ -12,6 +12,7 @@ import { MAX_STREAM_COUNT, assignColors, createLiveView, decodeState, encodeStat
 import { choosePower, fetchPhasors } from "./power.js";
 import { describeQuantity } from "./quantities.js";
 import { fetchExtent, fetchTimes, fetchTraces, listIds } from "./queries.js";
+import { getRefreshDelayMs } from "./refresh.js";
 import { StreamSearch } from "./search.js";
 import { listAngleDifferences, listSuggestions } from "./suggestions.js";
 import { SECOND, createInterval, formatDuration, formatTime, getSpan, parseDuration, parseTime, selectFraction } from "./time.js";
@@ -73,7 +74,7 @@ export class Explorer {
       "show-flagged": () => this.#update({ showsFlagged: !this.#state.showsFlagged }),
       "compare-angles": () => this.#addQuantity(listAngleDifferences(this.#state.streams)[0]),
       "copy-link": () => this.#copyLink(),
-      "export-button": () => exportView(this.#state, this.#isViewLoaded() ? this.#countPoints() : undefined),
+      "export-button": () => this.#exportView(),
     };
     for (const [id, action] of Object.entries(actions)) getElement(id).onclick = () => this.#runAction(action);
     getElement("presets").append(
@@ -87,7 +88,11 @@ export class Explorer {
       if (key === "Enter") this.#runAction(() => this.#addQuantity(getInput("quantity").value.trim()));
     };
     new ResizeObserver(() => this.#panels.length && this.#scheduleLoad(GESTURE_DELAY_MS)).observe(getElement("explorer"));
-    document.addEventListener("visibilitychange", () => this.#scheduleLoad(0));
+    document.addEventListener("visibilitychange", () => {
+      if (document.hidden) this.cancelRequests();
+      else if (this.#isLocationPending && !getElement("explorer").hidden) this.openLocation();
+      else this.#scheduleLoad(0);
+    });
     matchMedia("(prefers-color-scheme: dark)").onchange = () => this.#render();
     this.#render();
   }
@@ -99,7 +104,9 @@ export class Explorer {
     this.cancelRequests();
     const { signal } = this.#viewSearch;
     getElement("explorer").ariaBusy = "true";
+    this.#recordLocation(fragment || "#explorer");
     this.#render();
+    if (document.hidden) return;
     try {
       const { hasView, problems, ...state } = await decodeState(fragment, this.#state.streams, signal);
       if (signal.aborted || fragment !== location.hash) return;
@@ -120,6 +127,11 @@ export class Explorer {
   cancelRequests() {
     this.#request.abort();
     this.#cancelViewSearch();
+  }
+
+  /** @param {string} fragment The target of the explorer's tab, to which the user returns from other views. */
+  #recordLocation(fragment) {
+    getElement("explorer-tab").setAttribute("href", fragment);
   }
 
   #cancelViewSearch() {
@@ -185,6 +197,7 @@ export class Explorer {
     this.#isLocationPending = false;
     if (!replacesHistoryEntry && encodeState(this.#state) !== location.hash) history.pushState(null, "", encodeState(this.#state));
     this.#knownFragment = location.hash;
+    this.#recordLocation(encodeState(this.#state));
     if (describeLayout() !== previousLayout) this.#rebuildPanels();
     this.#scheduleLoad(replacesHistoryEntry ? GESTURE_DELAY_MS : 0);
     this.#render();
@@ -280,6 +293,12 @@ export class Explorer {
     this.#update({ view: createInterval(start, start + getSpan(view)), isLive: false });
   }
 
+  #exportView() {
+    const pointCount = this.#isViewLoaded() ? this.#countPoints() : undefined;
+    this.#scheduleLoad(0); // The file has the present points, and so must the plot.
+    return exportView(this.#state, pointCount);
+  }
+
   /** Copies a link to the current interval, even of a live view. */
   async #copyLink() {
     const link = this.#isLocationPending ? location.href : new URL(encodeState({ ...this.#state, isLive: false }), location.href).href;
@@ -322,14 +341,14 @@ export class Explorer {
     if (element.hidden || document.hidden || this.#isLocationPending || location.hash !== this.#knownFragment) return;
     // Browsers limit the rate of history changes, so a gesture makes them only here.
     const fragment = encodeState(this.#state);
-    getElement("explorer-tab").setAttribute("href", fragment);
     if (fragment !== location.hash) history.replaceState(null, "", fragment);
     this.#knownFragment = location.hash;
 
     const { signal } = (this.#request = new AbortController());
     const { streams, isLive, showsFlagged } = this.#state;
     const { view } = isLive ? createLiveView(getSpan(this.#state.view)) : this.#state;
-    let delayMs = isLive ? LIVE_DELAY_MS : 0;
+    const [isRefresh, startMs] = [isLive || this.#isViewLoaded(), performance.now()];
+    let delayMs = 0;
     element.ariaBusy = "true";
     try {
       const { traces, warning, failures } = await fetchTraces(streams, view, getElement("panels").clientWidth, showsFlagged, signal);
@@ -337,9 +356,10 @@ export class Explorer {
       this.#loadWarning = warning;
       this.#state = { ...this.#state, view };
       this.#loadError = failures.map(describeError).join(" ");
-      if (failures.some(isRetryable)) delayMs = RETRY_DELAY_MS;
-      if (!isLive) this.#render(); // In a live view, the legend would flicker.
+      if (!isRefresh) this.#render(); // In a refresh, the legend would flicker.
       await this.#loadMinimumTimes(signal);
+      if (failures.some(isRetryable)) delayMs = RETRY_DELAY_MS;
+      else delayMs = isLive ? LIVE_DELAY_MS : getRefreshDelayMs(startMs);
     } catch (error) {
       if (signal.aborted) return;
       this.#traces = new Map(); // An outdated plot would look like an answer.

@@ -3,13 +3,12 @@
 /** @import {Parameters} from "./api.js" */
 /** @import {Interval} from "./time.js" */
 import { describeError, encodeParameters, isRetryable } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { fetchStreams } from "./queries.js";
-import { MILLISECOND, SECOND, formatTime, getNow, parseTime, roundDown } from "./time.js";
+import { getRefreshDelayMs } from "./refresh.js";
+import { MILLISECOND, SECOND, formatTime, getNow, parseDuration, parseTime, roundDown } from "./time.js";
 
 const RETRY_DELAY_MS = 2000;
-// A repeated query waits at least this multiple of its own duration, which bounds the load of an open tab.
-const REFRESH_DELAY_FACTOR = 4;
 // In an outage, a query waits for a minute, or without limit if this node has stalled.
 const LATE_REFRESH_MS = 3000;
 
@@ -19,20 +18,21 @@ const LATE_REFRESH_MS = 3000;
  * @typedef {object} Outcome
  * @property {string} summary
  * @property {string[]} [warnings]
- * @property {number} [refreshDelayMs] Without it, the result stays until the user repeats the query.
+ * @property {number} [liveDelayMs] The least delay of the next query, if the result follows the clock.
  */
 
 export class FleetView {
   #request = new AbortController();
   #timer = 0;
   #resultTime = 0n;
-  /** The fragment whose final result is shown. It remains while the user visits other views. */
-  #loadedFragment = "";
+  /** The fragment whose result is shown or loading. The result remains while the user visits other views. */
+  #fragment = "";
   /** @type {Fields} Those of the URL. The user may be editing the form during a refresh. */
   #fields = {};
   #root;
   #form;
   #load;
+  #completeFields;
   #summary = createElement("p", { className: "summary muted", role: "status" });
   #error = createElement("p", { className: "alert error", role: "alert", hidden: true });
   #warning = createElement("p", { className: "alert neutral warnings", role: "status", hidden: true });
@@ -40,8 +40,10 @@ export class FleetView {
   /**
    * @param {string} id That of the view's element, which has a form and then the element with the class "result".
    * @param {(fields: Fields, signal: AbortSignal) => Promise<Outcome>} load Queries the cluster, and renders the result.
+   * @param {(fields: Fields) => Fields} completeFields Returns the defaults that depend on the fields of a link.
    */
-  constructor(id, load) {
+  constructor(id, load, completeFields = () => ({})) {
+    this.#completeFields = completeFields;
     this.#root = getElement(id);
     this.#load = load;
     this.#form = /** @type {HTMLFormElement} */ (this.#root.querySelector("form"));
@@ -50,33 +52,47 @@ export class FleetView {
       event.preventDefault();
       this.submitForm();
     };
-    document.addEventListener("visibilitychange", () => !this.#root.hidden && !this.#loadedFragment && this.#reload());
+    document.addEventListener("visibilitychange", () => !this.#root.hidden && this.#reload());
   }
 
   /** @param {Fields} change Replaces the values of some fields. */
   submitForm(change = {}) {
     const fragment = `#${this.#root.id}?${encodeParameters({ ...this.#readFields(), ...change })}`;
-    this.#loadedFragment = "";
+    this.#fragment = "";
     if (fragment === location.hash) this.openLocation();
     else location.hash = fragment;
   }
 
+  /**
+   * Records a choice within the result in the URL, without a query.
+   * @param {Fields} change
+   */
+  updateLocation(change) {
+    this.#fields = { ...this.#fields, ...change };
+    history.replaceState(null, "", `#${this.#root.id}?${encodeParameters(this.#fields)}`);
+    this.#recordLocation();
+  }
+
+  #recordLocation() {
+    this.#fragment = location.hash;
+    getElement(`${this.#root.id}-tab`).setAttribute("href", location.hash);
+  }
+
   /** Shows the result that the URL describes. A field that it lacks has its default. */
   openLocation() {
-    const parameters = new URLSearchParams(location.hash.replace(/^[^?]*/, ""));
+    const linked = Object.fromEntries(new URLSearchParams(location.hash.replace(/^[^?]*/, "")));
     this.#form.reset();
-    for (const field of this.#form.querySelectorAll("input, select")) {
+    const values = { ...completeStart(linked, this.#readFields()), ...this.#completeFields(linked), ...linked };
+    for (const field of [...this.#form.elements].filter((field) => field.matches("input, select"))) {
       const control = /** @type {HTMLInputElement} */ (field);
-      const value = parameters.get(control.name) ?? control.value;
+      const value = values[control.name] ?? control.value;
       // The server refuses an unknown choice. Without its option, the query would silently lack the parameter.
       if (field instanceof HTMLSelectElement && ![...field.options].some((option) => option.value === value)) field.add(new Option(value, value));
       control.value = value;
     }
-    getElement(`${this.#root.id}-tab`).setAttribute("href", location.hash);
-    if (location.hash === this.#loadedFragment) return;
-    this.#loadedFragment = "";
-    this.#fields = this.#readFields();
-    this.#showOutcome({ summary: "Waiting for the cluster…" }, "", false);
+    if (location.hash !== this.#fragment) this.#showOutcome({ summary: "Waiting for the cluster…" }, "", false);
+    this.#recordLocation();
+    this.#fields = { ...linked, ...this.#readFields() };
     this.#reload();
   }
 
@@ -94,15 +110,14 @@ export class FleetView {
     this.cancelRequests();
     if (document.hidden) return;
     const { signal } = (this.#request = new AbortController());
-    const [fragment, startMs] = [location.hash, performance.now()];
+    const startMs = performance.now();
     const lateTimer = setTimeout(() => signal.aborted || this.#markOutdatedResult(), LATE_REFRESH_MS);
     let delayMs;
     try {
       const outcome = await this.#load(this.#fields, signal);
       this.#showOutcome(outcome, "", true);
       this.#resultTime = getNow();
-      if (outcome.refreshDelayMs) delayMs = Math.max(outcome.refreshDelayMs, REFRESH_DELAY_FACTOR * (performance.now() - startMs));
-      else this.#loadedFragment = fragment;
+      delayMs = getRefreshDelayMs(startMs, outcome.liveDelayMs);
     } catch (error) {
       if (signal.aborted) return;
       this.#showOutcome({ summary: "" }, describeError(error), false); // An outdated result would look like an answer.
@@ -121,10 +136,25 @@ export class FleetView {
 
   /** @type {(outcome: Outcome, error: string, hasResult: boolean) => void} */
   #showOutcome({ summary, warnings = [] }, error, hasResult) {
-    this.#summary.textContent = summary;
+    updateChildren(this.#summary, summary);
     Object.assign(this.#error, { textContent: error, hidden: !error });
-    Object.assign(this.#warning, { textContent: warnings.join("\n"), hidden: warnings.length === 0 });
+    updateChildren(this.#warning, warnings.join("\n"));
+    this.#warning.hidden = warnings.length === 0;
     this.#root.classList.toggle("loaded", hasResult);
+  }
+}
+
+/**
+ * Returns the start for a link that has only an end. Its interval has the default length.
+ * @type {(linked: Fields, defaults: Fields) => Fields}
+ */
+function completeStart({ end }, { start }) {
+  if (!end || !start || /^now(?!\s*-)/i.test(end)) return {};
+  try {
+    const duration = start.replace("now-", "");
+    return { start: /^now/i.test(end) ? end + duration : formatTime(parseTime(end) - parseDuration(duration)) };
+  } catch {
+    return {}; // The query reports the invalid end.
   }
 }
 
@@ -132,7 +162,7 @@ export class FleetView {
  * Returns the streams and the interval of the fields prefix, tags, start and end.
  * @param {Fields} fields
  * @param {AbortSignal} signal
- * @returns {Promise<{selection: Parameters, streamCount: number, unit: string, interval: Interval}>} unit is that of the first stream.
+ * @returns {Promise<{selection: Parameters, streamCount: number, unit: string, interval: Interval, isLive: boolean}>} unit is that of the first stream.
  */
 export async function resolveSelection({ prefix, tags, start, end }, signal) {
   const selection = { prefix, tag: tags.split(",").map((tag) => tag.trim()).filter(Boolean) };
@@ -140,7 +170,7 @@ export async function resolveSelection({ prefix, tags, start, end }, signal) {
   if (streamCount === 0) throw new Error(`No stream has the prefix "${prefix}" and the tags "${tags}".`);
   const interval = { start: parseTime(start), end: parseTime(end) }; // The reply has synchronized the clock.
   if (interval.start >= interval.end) throw new Error(`The start, ${formatTime(interval.start)}, is not before the end, ${formatTime(interval.end)}.`);
-  return { selection, streamCount, unit: streams[0].tags?.unit ?? "", interval };
+  return { selection, streamCount, unit: streams[0].tags?.unit ?? "", interval, isLive: /^now/i.test(end) || interval.end > getNow() };
 }
 
 /** @param {bigint | string} time */

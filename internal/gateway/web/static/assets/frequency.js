@@ -50,7 +50,7 @@ export function createFrequencyView() {
     getElement("frequency-tiles").replaceChildren(createTiles(trace, unit));
     return {
       summary: `${formatCount(streamCount, "stream")} ${describeInterval(view)}, in windows of ${formatDuration(trace.width)}`,
-      warnings, refreshDelayMs: /^now/i.test(fields.end) ? LIVE_DELAY_MS : undefined,
+      warnings, liveDelayMs: /^now/i.test(fields.end) ? LIVE_DELAY_MS : undefined,
     };
   };
   const fleetView = new FleetView("frequency", load);

@@ -28,7 +28,7 @@ function formatPoints(trace, count, flaggedCount) {
 export function describeView(trace, view) {
   if (trace.view.start !== view.start || trace.view.end !== view.end) return "…";
   const { count, flaggedCount, minimum, maximum } = summarizeTrace(trace, view);
-  const incompleteCount = selectSamples(trace, view).filter((sample) => sample.missingCount).length;
+  const incompleteCount = trace.width ? selectSamples(trace, view).filter((sample) => sample.missingCount).length : 0;
   const total = formatPoints(trace, count, trace.omittedCount ?? flaggedCount) + (incompleteCount ? `, with gaps in ${formatCount(incompleteCount, "window")}` : "");
   return minimum <= maximum ? formatExtremes(minimum, maximum, trace.minimumTime) + SEPARATOR + total : total;
 }
@@ -42,10 +42,10 @@ export function describeSample(trace, sample) {
   if (!sample) return "no point";
   const { start, count, flaggedCount, minimum, mean, maximum } = sample;
   const parts = [];
-  if (count > 0 && trace.width) parts.push(`${trace.lineName ?? "mean"} ${formatValue(mean)}`, formatExtremes(minimum, maximum));
+  if (count > 0 && trace.width) parts.push(`${trace.lineName ?? "mean"} ${Number.isNaN(mean) ? "unknown" : formatValue(mean)}`, formatExtremes(minimum, maximum));
   else if (count > 0) parts.push(Object.is(mean, -0) ? "-0" : String(mean));
   if (trace.width) parts.push(formatPoints(trace, count, flaggedCount));
   else if (flaggedCount > 0) parts.push("flagged");
-  if (sample.missingCount) parts.push(`about ${formatInteger(sample.missingCount)} missing`);
+  if (sample.missingCount) parts.push(`about ${formatInteger(sample.missingCount)} missing${trace.width ? "" : " after it"}`);
   return [...parts, formatTime(start)].join(SEPARATOR);
 }

@@ -5,6 +5,7 @@
 /** @import {Sample, Trace} from "./trace.js" */
 import { fetchJson } from "./api.js";
 import { formatCount, formatValue } from "./format.js";
+import { UNIT_PATTERNS } from "./power.js";
 import { createPointQuery, isQuantity } from "./quantities.js";
 import { createFlagParameters, fetchExtent } from "./queries.js";
 import { formatTime, getSpan, intersectIntervals } from "./time.js";
@@ -20,7 +21,6 @@ const FENCE_FACTOR = 3;
 // A sudden change exceeds the usual change within two windows by this factor.
 const SUDDEN_CHANGE_FACTOR = 8;
 const MAX_NOMINAL_DEVIATION = 0.1;
-const VOLTAGE_UNIT_PATTERN = /^(k?V(olts?)? ?(rms)?|pu)$/i;
 
 /** @typedef {Interval & {count?: number, flaggedCount?: number}} SearchInterval The counts of its points may be unknown. */
 /** @typedef {Stream & {showsFlagged?: boolean, signal?: AbortSignal}} SearchedStream The signal cancels its search. */
@@ -120,7 +120,8 @@ function estimateNormalRange(stream, windows) {
   const range = { low: lowerQuartile - margin, high: upperQuartile + margin };
 
   // A sag is an event even if every window has one, as in the data of a fault recorder.
-  const isVoltage = VOLTAGE_UNIT_PATTERN.test(stream.tags?.unit ?? "") && lowerQuartile >= 0;
+  const unit = stream.tags?.unit ?? "";
+  const isVoltage = (UNIT_PATTERNS.voltage.test(unit) || unit.toLowerCase() === "pu") && lowerQuartile >= 0;
   const nominal = isVoltage ? getQuantile("mean", 0.5) : 0;
   if (nominal > 0) {
     range.low = Math.max(range.low, nominal * (1 - MAX_NOMINAL_DEVIATION));

@@ -6,7 +6,7 @@
 /** @import {Interval} from "./time.js" */
 /** @import {Sample, Trace} from "./trace.js" */
 import { clampValue, drawTraces, projectSample } from "./canvas.js";
-import { createElement, getThemeColor } from "./dom.js";
+import { createElement, getThemeColor, updateChildren } from "./dom.js";
 import { formatValue } from "./format.js";
 import { bindGestures } from "./gestures.js";
 import { describeSample, describeView } from "./legend.js";
@@ -135,9 +135,8 @@ export class Panel {
       const trace = this.#traces.get(stream.id);
       const sample = trace && isHovering ? findHoveredSample(trace, this.#view, pointer, nanosecondsPerPixel) : undefined;
       this.#moveHoverMarker(this.#hoverMarkers[index], sample);
-      if (!trace) this.#readouts[index].textContent = "";
-      else if (isHovering) this.#readouts[index].textContent = describeSample(trace, sample);
-      else this.#readouts[index].textContent = describeView(trace, this.#view);
+      const text = trace && (isHovering ? describeSample(trace, sample) : describeView(trace, this.#view));
+      updateChildren(this.#readouts[index], text ?? "");
     });
   }
 

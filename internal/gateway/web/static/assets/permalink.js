@@ -8,6 +8,7 @@ import { fetchStreams } from "./queries.js";
 import { MINUTE, createInterval, formatTime, getNow, getSpan, parseDuration, parseNumericTime, parseTime } from "./time.js";
 
 export const MAX_STREAM_COUNT = 16;
+const DEFAULT_SPAN = 5n * MINUTE;
 
 /**
  * colorIndexes is by stream ID. Each is below MAX_STREAM_COUNT.
@@ -28,7 +29,7 @@ export function assignColors(streams, preferred) {
 }
 
 /** Returns the state that follows the last span nanoseconds. */
-export function createLiveView(span = 5n * MINUTE) {
+export function createLiveView(span = DEFAULT_SPAN) {
   const now = getNow();
   return { view: createInterval(now - span, now), isLive: true };
 }
@@ -69,8 +70,10 @@ export function encodeState({ streams, colorIndexes, view, isLive, isSeparated, 
  */
 function decodeView(parameters, problems) {
   const [startText, endText, live] = ["start", "end", "live"].map((name) => parameters.get(name));
-  if (!startText) return createLiveView(live ? parseDuration(live) : undefined);
-  const [start, end] = [decodeTime(startText), decodeTime(endText ?? "now")];
+  const span = live ? parseDuration(live) : DEFAULT_SPAN;
+  if (!startText && !endText) return createLiveView(span);
+  const end = decodeTime(endText || "now");
+  const start = startText ? decodeTime(startText) : end - span;
   if (start < end) return { view: createInterval(start, end), isLive: false };
   problems.push(`The link's start, ${formatTime(start)}, is not before its end, ${formatTime(end)}. The view starts at the latter.`);
   return { view: createInterval(end, start), isLive: false };
@@ -112,7 +115,7 @@ export async function decodeState(fragment, knownStreams, signal) {
     ...decodeView(parameters, problems), // The replies above have synchronized the clock.
     isSeparated: parameters.get("separate") === "true",
     showsFlagged: parameters.get("flagged") === "show",
-    hasView: Boolean(parameters.get("start") || parameters.get("live")),
+    hasView: ["start", "end", "live"].some((name) => parameters.get(name)),
     problems,
   };
 }

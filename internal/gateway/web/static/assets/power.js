@@ -6,13 +6,16 @@ import { getChannelName, getSensorName, getSensorPrefix } from "./fleet.js";
 import { createLabel } from "./quantities.js";
 import { fetchStreams } from "./queries.js";
 
-/** @typedef {{name: string, expressions: string[]}} Choice One phasor, or those of three phases. */
+/** @typedef {{name: string, names: string[], expressions: string[], phase: string}} Choice One phasor, or those of three phases. phase is "" if it is unknown. */
 
-const UNIT_PATTERNS = { voltage: /^[mkM]?V(rms)?$/, current: /^[mk]?A(rms)?$/ };
+/** The units that the server accepts for power. */
+export const UNIT_PATTERNS = { voltage: /^[uµmkg]?v(olts?)? ?(rms)?$/i, current: /^[uµmkg]?a(mps?|mperes?)? ?(rms)?$/i };
 const MAGNITUDE_PATTERN = /^(.*?)[ ._-]?(magnitude|mag)$/i;
 const ANGLE_PATTERN = /^(.*?)[ ._-]?(angle|ang)$/i;
 const RECTANGULAR_SUFFIX = ".real";
 const PHASE_LETTERS = ["ABC", "abc", "123"];
+// The phase in names such as VA, I_b, IL1, VAN, ICPM and "phase A".
+const PHASE_PATTERN = /(?<=(?:^|[^a-z])(?:[viu]l?|ph|phase)[ _-]?)[abc123](?=(?:n|pm)?(?![a-z\d]))/gi;
 
 /** @type {(stream: Stream, quantity: keyof typeof UNIT_PATTERNS) => boolean} */
 const isOfQuantity = ({ tags }, quantity) => (tags?.quantity ? tags.quantity === quantity : UNIT_PATTERNS[quantity].test(tags?.unit ?? ""));
@@ -40,23 +43,49 @@ function findPhasors(streams, quantity) {
   return phasors;
 }
 
+/** @param {string} name */
+const findPhaseIndex = (name) => [...name.matchAll(PHASE_PATTERN)].at(-1)?.index;
+
 /**
  * Returns each three phasors whose names differ only in the letter of the phase, and then the single ones.
  * @param {Map<string, string>} phasors
  * @returns {Choice[]}
  */
 function listChoices(phasors) {
+  const phases = new Map(Array.from(phasors.keys(), (name) => [name, name[findPhaseIndex(name) ?? -1]]));
   const groups = [...phasors.keys()].flatMap((name) => name.split("").flatMap((letter, index) => {
+    if (index !== (findPhaseIndex(name) ?? index)) return []; // The 1 of "LINE1 IA" is no phase.
     const names = Array.from(PHASE_LETTERS.find(([first]) => first === letter) ?? "", (phase) => name.slice(0, index) + phase + name.slice(index + 1));
-    return names.length > 0 && names.every((other) => phasors.has(other)) ? [names] : [];
+    if (names.length === 0 || !names.every((other) => phasors.has(other))) return [];
+    for (const member of names) phases.set(member, member[index]);
+    return [names];
   }));
-  return [...groups, ...Array.from(phasors.keys(), (name) => [name])].map((names) =>
-    ({ name: names.join(", "), expressions: names.map((name) => phasors.get(name) ?? "") }));
+  return [...groups, ...Array.from(phasors.keys(), (name) => [name])].map((names) => ({
+    name: names.join(", "), names, expressions: names.map((name) => phasors.get(name) ?? ""),
+    phase: names.length > 1 ? "all" : phases.get(names[0])?.toLowerCase() ?? "",
+  }));
+}
+
+/** @param {Choice} choice */
+const getCircuitName = ({ name }) => name.toLowerCase().replaceAll("voltage", "current").replace(/(?<![a-z])[vu]/g, "i");
+
+/**
+ * Returns the one of choices that belongs to other, or undefined if the names do not show that. A wrong phase or line gives a plausible, wrong power.
+ * @param {Choice[]} choices
+ * @param {Choice | undefined} other The current if choices are voltages, and conversely.
+ * @param {Choice | undefined} origin The one of choices that has the stream beside which the dialog was opened.
+ */
+function findCounterpart(choices, other, origin) {
+  const candidates = choices.filter(({ phase }) => phase === other?.phase);
+  const matches = origin ? candidates.filter(({ names }) => names.every((name) => origin.names.includes(name)))
+    : candidates.filter((choice) => candidates.length === 1 || (other && getCircuitName(choice) === getCircuitName(other)));
+  return matches.length === 1 ? matches[0] : undefined;
 }
 
 /** @type {(id: string, choices: Choice[], selected: Choice | undefined) => void} */
 function setOptions(id, choices, selected) {
-  getElement(id).replaceChildren(...choices.map((choice) => createElement("option", { value: choice.name, selected: choice === selected }, choice.name)));
+  const options = choices.map((choice) => createElement("option", { value: choice.name, selected: choice === selected }, choice.name));
+  getElement(id).replaceChildren(...(selected ? [] : [createElement("option", { value: "" }, "Choose a phasor")]), ...options);
 }
 
 /**
@@ -85,23 +114,21 @@ export async function choosePower({ name: streamName, voltages: allVoltages, cur
   /** @param {Choice} voltage */
   const listCurrents = (voltage) => currents.filter(({ expressions }) => expressions.length === voltage.expressions.length);
   const voltages = allVoltages.filter((voltage) => listCurrents(voltage).length > 0);
-  /** @type {(id: string, choices: Choice[]) => Choice} */
-  const getChoice = (id, choices) => choices.find(({ name }) => name === getInput(id).value) ?? choices[0];
+  /** @type {(id: string, choices: Choice[]) => Choice | undefined} */
+  const getChoice = (id, choices) => choices.find(({ name }) => name === getInput(id).value);
   const offerCurrents = () => {
     const voltage = getChoice("power-voltage", voltages);
-    const matchingName = voltage.name.replace(/voltage/gi, "current").replace(/\b[VU]/gi, "I").toLowerCase();
-    const offered = listCurrents(voltage);
-    // A single current can be of another phase than the voltage, so only its name selects it.
-    const selected = offered.find((current) => current.expressions.length > 1 && hasStream(current)) ?? offered.find(({ name }) => name.toLowerCase() === matchingName);
-    setOptions("power-current", offered, selected);
+    const offered = voltage ? listCurrents(voltage) : [];
+    setOptions("power-current", offered, findCounterpart(offered, voltage, currents.find(hasStream)));
   };
   getElement("power-title").textContent = `Power at ${sensor}`;
-  setOptions("power-voltage", voltages, voltages.find(hasStream));
+  const originCurrents = currents.filter(hasStream);
+  setOptions("power-voltage", voltages, voltages.find(hasStream) ?? originCurrents.map((current) => findCounterpart(voltages, current, undefined)).find(Boolean));
   getElement("power-voltage").onchange = offerCurrents;
   offerCurrents();
   const kind = await showDialog(getDialog("power-dialog"));
-  if (!kind) return "";
   const [voltage, current] = [getChoice("power-voltage", voltages), getChoice("power-current", currents)];
+  if (!kind || !voltage || !current) return "";
   const terms = voltage.expressions.map((expression, index) => `${kind}_power(${expression}, ${current.expressions[index]})`);
   return createLabel(`${kind} power of ${voltage.name} and ${current.name} at ${sensor}`) + terms.join(" + ");
 }

@@ -4,14 +4,15 @@
 /** @import {Interval} from "./time.js" */
 /** @import {PointsReply, Trace, WindowsReply} from "./trace.js" */
 import { fetchJson, warnsOfConflicts } from "./api.js";
+import { markGaps } from "./gaps.js";
 import { fetchQuantityTrace, isQuantity } from "./quantities.js";
 import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
-import { countStoredPoints, createPointTrace, createWindowTrace, markIncompleteWindows, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
+import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
 
 // The data on each side of the view, as a fraction of it, lets lines reach the edges.
 const MARGIN = 0.25;
 const MAX_POINTS_PER_WINDOW = 2;
-const EXPIRY_PATTERN = /(points have|data has|points of stream .* have) expired/;
+export const EXPIRY_PATTERN = /(points have|data has|points of stream .* have) expired/;
 const EXPIRY_MESSAGE = "Points in or beside this view have expired. The plots show their statistics where a retention rule keeps those.";
 const CONFLICT_MESSAGE = "Some times in or beside this view have conflicting values. The plots show the preferred ones, and “phasordb query conflicts” lists the others.";
 
@@ -42,6 +43,10 @@ export async function fetchTraces(streams, view, widthPixels, showsFlagged, sign
     if (outcome.status === "fulfilled") traces.set(quantities[index].id, outcome.value);
     else failures.push(outcome.reason);
   }
+  await Promise.all(streams.map((stream) => {
+    const trace = traces.get(stream.id);
+    return trace && markGaps(stream, trace, signal);
+  }));
   const hasConflicts = [...traces.values()].some((trace) => trace.hasConflicts);
   return { traces, warning: hasConflicts ? `${CONFLICT_MESSAGE} ${warning}` : warning, failures };
 }
@@ -56,7 +61,7 @@ export async function fetchTraces(streams, view, widthPixels, showsFlagged, sign
 async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlagged, signal) {
   const interval = selectFraction(view, -MARGIN, 1 + MARGIN);
   const flagParameters = createFlagParameters(showsFlagged);
-  /** @type {{streams: WindowsReply[], warning: string}} */
+  /** @type {{streams: WindowsReply[], warning: string, warningMessages?: string[]}} */
   const windows = await fetchBatch("windows", ids, { ...interval, ...flagParameters, max_windows: maxWindows }, signal);
   /** @type {Map<string, Trace>} */
   const traces = new Map();
@@ -86,12 +91,10 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
     const summarized = windowTraces.get(id);
     if (hasExpiredPoints && summarized && countStoredPoints(summarized, interval) > points.streams[index].times.length) traces.set(id, summarized);
   }
-  for (const trace of traces.values()) {
-    trace.hasConflicts = warnsOfConflicts(windows.warning);
-    if (trace.width) markIncompleteWindows(trace);
-  }
+  for (const trace of traces.values()) trace.hasConflicts = warnsOfConflicts(windows.warning);
   // The traces show what the other warnings say.
-  const uncertainFlags = Array.from(windows.warning.matchAll(/"the (result may include flagged samples(?:[^"\\]|\\.)*)"/g), (match) => `The ${match[1]}.`);
+  const uncertainFlags = (windows.warningMessages ?? []).filter((message) => message.startsWith("the result may include flagged samples"))
+    .map((message) => `T${message.slice(1)}.`);
   const expiryMessages = hasExpiredPoints || EXPIRY_PATTERN.test(windows.warning) ? [EXPIRY_MESSAGE] : [];
   return { traces, warning: [...uncertainFlags, ...expiryMessages].join(" ") };
 }

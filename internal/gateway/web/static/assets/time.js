@@ -11,6 +11,9 @@ export const HOUR = 60n * MINUTE;
 export const DAY = 24n * HOUR;
 export const YEAR = 365n * DAY;
 
+/** A frame that is younger than this can still be on its way to the cluster. */
+export const MAX_FRAME_DELAY = 5n * SECOND;
+
 const MIN_TIME = -(2n ** 63n);
 export const END_OF_TIME = 2n ** 63n - 1n;
 const MIN_SPAN = 10n;
@@ -19,6 +22,8 @@ const MIN_UNIX_TIME = 100_000_000n * SECOND;
 
 /** @type {Record<string, bigint>} */
 const UNITS = { y: YEAR, d: DAY, h: HOUR, m: MINUTE, s: SECOND, ms: MILLISECOND, us: 1000n, ns: 1n };
+/** @type {Record<string, bigint>} Those of the HTTP API. */
+const PARSED_UNITS = { ...UNITS, w: 7n * DAY, µs: UNITS.us };
 
 export const getNow = () => BigInt(getClusterTimeMs()) * MILLISECOND;
 
@@ -94,11 +99,11 @@ function scaleDecimal(decimal, unit) {
  */
 export function parseDuration(text) {
   if (/^\d+$/.test(text)) return BigInt(text);
-  const terms = [...text.matchAll(/(\d+(?:\.\d+)?)\s*(ms|us|ns|y|d|h|m|s)\s*/g)];
+  const terms = [...text.matchAll(/(\d+\.?\d*|\.\d+)\s*(ms|us|µs|ns|y|w|d|h|m|s)\s*/g)];
   if (terms.map(([term]) => term).join("") !== text) {
     throw new Error(`Invalid duration "${text}": expected numbers with units, such as 90s or 1h30m.`);
   }
-  return terms.reduce((sum, [, decimal, unit]) => sum + scaleDecimal(decimal, UNITS[unit]), 0n);
+  return terms.reduce((sum, [, decimal, unit]) => sum + scaleDecimal(decimal, PARSED_UNITS[unit]), 0n);
 }
 
 /**
@@ -117,7 +122,7 @@ export function parseNumericTime(text) {
  * @param {string} text
  */
 export function parseTime(text) {
-  text = text.trim();
+  text = text.trim().replace(/^(now|.*:\d\d(?:\.\d+)?) (\d)/i, "$1+$2"); // In a link, an unescaped plus sign decodes to a space.
   const numericTime = parseNumericTime(text);
   if (numericTime !== undefined) return numericTime;
   const relative = /^now(?:\s*([+-])\s*(.+))?$/i.exec(text);

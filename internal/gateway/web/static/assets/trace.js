@@ -5,7 +5,7 @@
 /**
  * A window, or a point as an interval of 1 ns. The statistics are not finite if no value is.
  * flaggedCount has the points with a bad status word. Unless the view shows those, count and the statistics omit them.
- * missingCount estimates the points that a window of a steady stream lacks.
+ * missingCount estimates the points of a steady stream that a window lacks, or that are missing after a single point.
  * @typedef {Interval & {count: number, flaggedCount: number, missingCount?: number, minimum: number, mean: number, maximum: number}} Sample
  */
 
@@ -27,7 +27,6 @@
 /** @typedef {{width: string, times: string[], count: number[], non_finite: number[], flagged?: number[], min: Values, mean: Values, max: Values}} WindowsReply */
 
 const HOVER_PIXELS = 30;
-const MIN_STEADY_WINDOW_COUNT = 20;
 
 /** @type {(reply: WindowsReply, width: bigint) => Sample[]} */
 export function parseWindows(reply, width) {
@@ -67,32 +66,23 @@ export function createPointTrace(reply, view, goodTimes, showsFlagged) {
 }
 
 /**
- * One missing point is a gap in a stream with a steady rate. Fewer than three
- * points do not reveal a rate, so they are never connected.
+ * Returns the median distance of times. Fewer than three do not reveal a rate, and have the period 0.
  * @param {bigint[]} times
  */
-function estimateMaxDistance(times) {
-  if (times.length < 3) return 0;
+export function estimatePeriod(times) {
+  if (times.length < 3) return { period: 0, isSteady: false };
   const distances = times.slice(1).map((time, index) => Number(time - times[index])).sort((a, b) => a - b);
-  const [firstQuartile, median] = [0.25, 0.5].map((fraction) => distances[Math.floor((distances.length - 1) * fraction)]);
-  return median * (median <= 1.25 * firstQuartile ? 1.5 : 8);
+  const [firstQuartile, period] = [0.25, 0.5].map((fraction) => distances[Math.floor((distances.length - 1) * fraction)]);
+  return { period, isSteady: period <= 1.25 * firstQuartile };
 }
 
 /**
- * Sets missingCount in the windows that have clearly fewer points than most. It changes nothing for a stream without a steady rate.
- * The first and the last window are exempt, because the stream can start or end in them.
- * @param {Trace} trace
+ * One missing point is a gap in a stream with a steady rate.
+ * @param {bigint[]} times
  */
-export function markIncompleteWindows({ samples, width, showsFlagged }) {
-  /** @param {Sample} sample */
-  const countPoints = ({ count, flaggedCount }) => (showsFlagged ? count : count + flaggedCount);
-  const counts = samples.map(countPoints).sort((a, b) => a - b);
-  const usualCount = counts[counts.length >> 1];
-  if (counts.length < MIN_STEADY_WINDOW_COUNT || counts[counts.length >> 2] < usualCount - 1 || counts[counts.length - 1] > usualCount + 1) return;
-  for (const sample of samples.slice(1, -1)) {
-    const missingCount = (usualCount * Number(sample.end - sample.start)) / Number(width) - countPoints(sample);
-    if (missingCount >= 2) sample.missingCount = Math.round(missingCount); // The phase of a window accounts for one point.
-  }
+function estimateMaxDistance(times) {
+  const { period, isSteady } = estimatePeriod(times);
+  return period * (isSteady ? 1.5 : 8);
 }
 
 /**

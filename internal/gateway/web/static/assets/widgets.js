@@ -1,9 +1,9 @@
 // The building blocks of the views of the cluster and the fleet.
 
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatInteger } from "./format.js";
 
-const PAGE_ROW_COUNT = 100;
+export const PAGE_ROW_COUNT = 100;
 
 /** @typedef {"ok" | "warning" | "critical" | ""} Tone */
 
@@ -35,8 +35,12 @@ export function createTable(rows, placeholder, columns, numericColumns) {
   const getProperties = (title) => ({ className: title in numericColumns ? "numeric" : "" });
   return createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, ...entries.map(([title]) => createElement("th", getProperties(title), title)))),
-    createElement("tbody", {}, ...rows.map((row) =>
-      createElement("tr", {}, ...entries.map(([title, getCell]) => createElement("td", getProperties(title), getCell(row)))))));
+    createElement("tbody", {}, ...rows.map((row) => {
+      const cells = entries.map(([title, getCell]) => createElement("td", getProperties(title), getCell(row)));
+      const element = createElement("tr", {}, ...cells);
+      element.dataset.key = cells[0].textContent ?? "";
+      return element;
+    })));
 }
 
 /**
@@ -56,5 +60,5 @@ export function renderPagedTable(id, rows, placeholder, columns, numericColumns)
     renderPagedTable(id, rows, placeholder, columns, numericColumns);
   };
   const button = createElement("button", { className: "show-more", hidden: rows.length <= rowCount, onclick: showMore }, `Show more of ${formatInteger(rows.length)}`);
-  container.replaceChildren(createTable(rows.slice(0, rowCount), placeholder, columns, numericColumns), button);
+  updateChildren(container, createTable(rows.slice(0, rowCount), placeholder, columns, numericColumns), button);
 }
