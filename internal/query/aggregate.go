@@ -19,7 +19,7 @@ const (
 	// Memory is reserved for aggregatedWindowStep windows at a time. Each time with a window costs as much as aggregateWindowCount.
 	aggregatedWindowBytes = 12
 	aggregatedWindowStep  = 256 << 10
-	aggregateWindowCount  = 12
+	aggregateWindowCount  = 15
 	// aggregateTaskCells is the work for which a task is started.
 	aggregateTaskCells = 32 << 10
 )
@@ -29,6 +29,8 @@ type AggregateResult struct {
 	Result[[]series.Aggregate]
 	// Unit is that of all streams.
 	Unit string
+	// StreamCounts has the number of streams with a valid sample in each window, by its start. It is nil without plan.Windows.
+	StreamCounts map[int64]int
 }
 
 // Aggregate summarizes the calibrated values of all selected streams and quantities: at each time, or in each of plan.Windows.
@@ -63,7 +65,8 @@ func (e *Executor) Aggregate(ctx context.Context, plan *Plan) (result AggregateR
 	if err != nil {
 		return result, err
 	}
-	aggregates, err := e.aggregateWindows(ctx, windows.Parts, calibrations)
+	result.StreamCounts = map[int64]int{}
+	aggregates, err := e.aggregateWindows(ctx, windows.Parts, calibrations, result.StreamCounts)
 	result.Result = Result[[]series.Aggregate]{data.streams, func(yield func([]series.Aggregate, error) bool) { yield(aggregates, nil) }, windows.Context}
 	return result, err
 }
@@ -157,7 +160,9 @@ type windowAggregate struct {
 	means []float64
 }
 
-func (e *Executor) aggregateWindows(ctx context.Context, parts iter.Seq2[windowPart, error], calibrations []quantity.Calibration) ([]series.Aggregate, error) {
+// aggregateWindows also fills streamCounts.
+func (e *Executor) aggregateWindows(ctx context.Context, parts iter.Seq2[windowPart, error], calibrations []quantity.Calibration, streamCounts map[int64]int,
+) ([]series.Aggregate, error) {
 	byStart, heldCount, reservedCount := map[int64]*windowAggregate{}, 0, 0
 	for part, err := range parts {
 		if err != nil {
@@ -187,6 +192,9 @@ func (e *Executor) aggregateWindows(ctx context.Context, parts iter.Seq2[windowP
 		}
 	}
 	starts := slices.Sorted(maps.Keys(byStart))
+	for start, total := range byStart {
+		streamCounts[start] = len(total.means)
+	}
 	aggregates := make([]series.Aggregate, len(starts))
 	return aggregates, admission.RunBulk(ctx, len(starts), func(_ context.Context, index int) error {
 		total := byStart[starts[index]]

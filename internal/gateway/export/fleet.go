@@ -50,6 +50,10 @@ func (r *Request) writeAggregate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	countsStreams := r.Parameters.Has("count_streams")
+	if text := r.Parameters.Get("count_streams"); countsStreams && (text != "true" || plan.Windows == nil) {
+		return invalidf("count_streams=%.32q, expected true, together with width or max_windows", text)
+	}
 	result, err := r.executor.Aggregate(ctx, plan)
 	if err != nil {
 		return err
@@ -58,12 +62,16 @@ func (r *Request) writeAggregate(ctx context.Context) error {
 	for _, name := range []string{"min", "mean", "median", "max", "spread"} {
 		schema.Columns = append(schema.Columns, table.Column{Name: name, Unit: result.Unit})
 	}
+	if countsStreams {
+		schema.Columns = append(schema.Columns, table.Column{Name: "stream_count", IsCount: true})
+	}
 	return r.writeTable(result.Context, r.Output, schema, func(yield func(series.Rows, error) bool) {
 		for aggregates, err := range result.Parts {
 			rows := series.Rows{Columns: make([]series.Cells, len(schema.Columns))}
 			for _, row := range aggregates {
 				rows.Times = append(rows.Times, row.Time)
-				for column, value := range [...]float64{float64(row.Count), row.Min, row.Mean, row.Median, row.Max, row.Spread} {
+				values := [...]float64{float64(row.Count), row.Min, row.Mean, row.Median, row.Max, row.Spread, float64(result.StreamCounts[row.Time])}
+				for column, value := range values[:len(schema.Columns)] {
 					rows.Columns[column].Values = append(rows.Columns[column].Values, value)
 				}
 			}

@@ -76,7 +76,7 @@ var Kinds = map[string]Kind{
 	"nearest":       {[]string{manyStreams, "time time_unit direction", "exclude_status"}, dataFormats, (*Request).writeNearest},
 	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, textFormats, (*Request).writeExcursions},
 	"events":        {[]string{manyStreams, interval, "above below relative_to", computation, resampling, "order"}, textFormats, (*Request).writeEvents},
-	"aggregate":     {[]string{manyStreams, interval, "width max_windows", computation, resampling}, dataFormats, (*Request).writeAggregate},
+	"aggregate":     {[]string{manyStreams, interval, "width max_windows count_streams", computation, resampling}, dataFormats, (*Request).writeAggregate},
 	"quality":       {[]string{manyStreams, interval, "rate stopped_after limit", "exclude_status"}, textFormats, (*Request).writeQuality},
 	"completeness":  {[]string{manyStreams, interval, "rate max_gaps", "exclude_status"}, textFormats, (*Request).writeCompleteness},
 	"changes":       {[]string{manyStreams, interval, "since"}, textFormats, (*Request).writeChanges},

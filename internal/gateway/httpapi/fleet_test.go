@@ -87,8 +87,9 @@ func testAggregate(t *testing.T, s *testServer) {
 	})
 	s.expectRefusals(t, map[string]string{
 		"aggregate?stream=angles/1&stream=plain/a/V": "select streams of one kind", "aggregate?prefix=angles/&width=1s": "pass rate instead",
-		"aggregate?prefix=unknown": "no stream matches",
+		"aggregate?prefix=unknown": "no stream matches", aggregate + "&count_streams=true": "together with width",
 	})
+	s.expectRows(t, map[string]string{aggregate + "&width=10&count_streams=true": "0,6,80,96.667,99.5,101,21,4"})
 	var medians []float64
 	for part, err := range s.client.ScanAggregates(t.Context(), listDeviceIDs("plain/%c/V"), series.Interval{End: 4}, client.AggregateOptions{}) {
 		require.NoError(t, err)

@@ -353,6 +353,7 @@ paths:
         - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/count_streams'
         - $ref: '#/components/parameters/quantity'
         - $ref: '#/components/parameters/tolerance'
         - $ref: '#/components/parameters/exclude_status'
@@ -990,6 +991,11 @@ components:
       in: query
       schema: {type: string}
       description: Excludes the samples whose status word has a bit of this mask. bad is 0xE000, and none is 0. The default is bad, except for stored points in raw, batch/raw and join. auto applies that default to those too. A single point is marked instead of excluded.
+    count_streams:
+      name: count_streams
+      in: query
+      schema: {type: boolean, enum: [true]}
+      description: Adds the column stream_count to the windows of an aggregate, with the number of streams that have a valid sample in each.
     count_flagged:
       name: count_flagged
       in: query
@@ -1356,6 +1362,7 @@ components:
       required: [times, count, min, mean, median, max, spread]
       properties:
         times: {type: array, items: {$ref: '#/components/schemas/Time'}}
+        stream_count: {type: array, items: {type: integer, format: int64}, description: Only with count_streams.}
         count: {type: array, items: {type: integer, format: int64}}
         min: {type: array, items: {$ref: '#/components/schemas/Value'}}
         mean: {type: array, items: {$ref: '#/components/schemas/Value'}}

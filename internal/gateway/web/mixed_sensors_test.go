@@ -102,20 +102,20 @@ func TestPageWithMixedSensors(t *testing.T) {
 	connection := connectClient(t, cluster.URL(), client.Options{})
 	page := openTab(t, cluster.URL(), chromedp.WindowSize(1280, 800))
 	for name, check := range map[string]func(*tab, *client.Client){
-		"GapAmongLosses":      checkGapAmongLosses,
-		"SingleLostFrame":     checkSingleLostFrame,
-		"ChangedPoints":       checkChangedPoints,
-		"UncheckedQuality":    checkUncheckedQuality,
-		"FutureQuality":       checkFutureQuality,
-		"TimesOfProblems":     checkTimesOfProblems,
-		"PowerOfTwoLines":     checkPowerOfTwoLines,
-		"LongChannelNames":    checkLongChannelNames,
-		"ChosenEvent":         checkChosenEvent,
-		"NewEvents":           checkNewEvents,
-		"SwitchedOffLine":     checkSwitchedOffLine,
-		"EventThresholds":     checkEventThresholds,
-		"PartialLinks":        checkPartialLinks,
-		"Messages":            checkMessages,
+		"GapAmongLosses":   checkGapAmongLosses,
+		"SingleLostFrame":  checkSingleLostFrame,
+		"ChangedPoints":    checkChangedPoints,
+		"UncheckedQuality": checkUncheckedQuality,
+		"FutureQuality":    checkFutureQuality,
+		"TimesOfProblems":  checkTimesOfProblems,
+		"PowerOfTwoLines":  checkPowerOfTwoLines,
+		"LongChannelNames": checkLongChannelNames,
+		"ChosenEvent":      checkChosenEvent,
+		"NewEvents":        checkNewEvents,
+		"SwitchedOffLine":  checkSwitchedOffLine,
+		"EventThresholds":  checkEventThresholds,
+		"PartialLinks":     checkPartialLinks,
+		"Messages":         checkMessages,
 	} {
 		t.Run(name, func(t *testing.T) {
 			subtestPage := *page
