@@ -106,7 +106,7 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 
 // restoreProgress makes all points of an instance pending unless saved applies to it.
 func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckpoint) error {
-	var ids []series.StreamID
+	var ids, outputIDs []series.StreamID
 	var owners []int
 	for index, planned := range r.instances {
 		r.progress[index].outputEnd, r.progress[index].deletedInputIDs = r.feed.tails[planned.output.ID].start, saved.Streams[planned.output.ID].DeletedInputIDs
@@ -114,7 +114,15 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 			r.progress[index].backlog.add(record.Pending...)
 		} else {
 			ids, owners = append(append(ids, planned.output.ID), planned.inputIDs...), append(owners, slices.Repeat([]int{index}, 1+len(planned.inputIDs))...)
+			outputIDs = append(outputIDs, planned.output.ID)
 		}
+	}
+	extents, err := r.connection.NewExecutor().Reader.WithStatistics().DescribeStatistics(ctx, outputIDs)
+	if err != nil {
+		return err
+	}
+	for offset, kept := range extents {
+		r.progress[r.feed.tails[outputIDs[offset]].writer].backlog.add(kept.Span)
 	}
 	points, err := r.connection.NewExecutor().Reader.Nearest(ctx, ids, series.MinTime, series.Forward)
 	if err != nil {
@@ -254,7 +262,9 @@ func (r *derivedRunner) runLiveBatch(ctx context.Context, jobs []job) {
 	var pending sync.WaitGroup
 	defer pending.Wait()
 	for _, group := range groupJobs(jobs) {
-		finish := r.writeDifferences(ctx, group, readPoints(ctx, r.connection, group))
+		readError := readPoints(ctx, r.connection, group)
+		group = r.postponeExpiredOutputs(group)
+		finish := r.writeDifferences(ctx, group, readError)
 		pending.Go(func() {
 			unfinished := finish()
 			r.mutex.Lock()
@@ -312,6 +322,9 @@ func (r *derivedRunner) takeBacklogJobs() (jobs []job) {
 
 // finishBacklogJobs takes jobs that cover the start of their instances' backlogJob.
 func (r *derivedRunner) finishBacklogJobs(ctx context.Context, jobs []job, readError error) {
+	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
+		readError = r.coverKeptWindows(ctx, &jobs[offset])
+	}
 	unfinished := r.writeDifferences(ctx, jobs, readError)()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -337,7 +350,7 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 		current, found := &jobs[offset], &differences[offset]
 		found.expected, unfinished[offset] = r.computeExpected(ctx, current)
 		found.actual = current.getPoints(current.instance.output.ID, current.interval)
-		found.deleted = found.findDeletion(current.findExpiredEnd(slices.Concat(current.instance.inputIDs, current.instance.statusIDs)))
+		found.deleted = found.findDeletion(current.findComputableStart())
 	}
 	if readError == nil {
 		r.limitDeletions(ctx, jobs, differences, failures)
@@ -382,16 +395,18 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 type difference struct {
 	actual, expected series.Points
 	deleted          series.Interval
+	// isSummarized, unless nil, marks the points of expected that a kept window describes.
+	isSummarized []bool
 }
 
-// limitDeletions removes from the deletions of jobs the points that may not be computable again. A job that cannot find out
-// deletes nothing, and gets an element of failures. Without a deletion, it needs no request.
+// limitDeletions removes from the deletions of jobs the points that may not be computable again, and adds the kept windows that differ. A job that
+// cannot find out deletes nothing, and gets an element of failures. Without a deletion or a kept window, it needs no request.
 func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differences []difference, failures []error) {
 	var ids []series.StreamID
 	deletedIDs := map[int][]series.StreamID{}
 	r.mutex.Lock()
 	for offset, current := range jobs {
-		if reported, deleted := r.progress[current.index].deletedInputIDs, differences[offset].deleted; len(reported) > 0 || deleted.Start < deleted.End {
+		if reported, deleted := r.progress[current.index].deletedInputIDs, differences[offset].deleted; len(reported) > 0 || deleted.Start < deleted.End || current.keptSpan != (series.Interval{}) {
 			ids, deletedIDs[offset] = append(append(ids, current.instance.output.ID), current.instance.inputIDs...), reported
 		}
 	}
@@ -409,7 +424,11 @@ func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differen
 			progress.deletedInputIDs = nil
 		}
 		r.mutex.Unlock()
-		found.deleted = found.findDeletion(max(start, found.deleted.Start))
+		start = max(start, jobs[offset].findComputableStart())
+		found.deleted = found.findDeletion(start)
+		if err := r.compareKeptWindows(ctx, &jobs[offset], found, start); err != nil {
+			found.deleted, failures[offset] = found.findDeletion(series.EndOfTime), err
+		}
 	}
 }
 
@@ -422,7 +441,7 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	expected, err := current.evaluate(intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
 		r.reportFailure(ctx, "a derived stream cannot be computed, and keeps its points", err)
-		expected = current.selectOutputNearInputs()
+		expected, current.keptSpan = current.selectOutputNearInputs(), series.Interval{}
 	}
 	now := time.Now().UnixNano()
 	recent, isKept := widenInterval(series.Interval{Start: now, End: now}, statusTimeout), current.checkStatusWords(expected.Times, nil)
@@ -460,8 +479,9 @@ func (d *difference) takeWrittenPoints() series.Points {
 		for next < len(d.actual.Times) && d.actual.Times[next] < expectedTime {
 			next++
 		}
-		isWritten[index] = next == len(d.actual.Times) || d.actual.Times[next] != expectedTime ||
-			math.Float64bits(d.actual.Values[next]) != math.Float64bits(d.expected.Values[index]) || expectedTime >= d.deleted.Start && expectedTime < d.deleted.End
+		isStored := d.isSummarized != nil && d.isSummarized[index] || next < len(d.actual.Times) && d.actual.Times[next] == expectedTime &&
+			math.Float64bits(d.actual.Values[next]) == math.Float64bits(d.expected.Values[index])
+		isWritten[index] = !isStored || expectedTime >= d.deleted.Start && expectedTime < d.deleted.End
 	}
 	return selectPoints(d.expected, isWritten)
 }

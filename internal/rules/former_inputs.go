@@ -211,15 +211,6 @@ func (r *derivedRunner) findDeletableStart(ctx context.Context, index int, histo
 	return max(keptBefore, histories.findExpiredEnd(presentIDs, planned.rule.tolerance)), err
 }
 
-// skipKeptWindow returns the first time from start on at which a deletion of a stream cuts none of its kept windows, which the owner would refuse.
-func (r *derivedRunner) skipKeptWindow(ctx context.Context, id series.StreamID, start int64) (int64, error) {
-	extents, err := r.connection.NewExecutor().Reader.WithStatistics().DescribeStatistics(ctx, []series.StreamID{id})
-	if err != nil {
-		return start, err
-	}
-	return extents[0].FindNextBound(start), nil
-}
-
 // emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.
 // An input that is merely missing is no reason, because the token can hide it.
 func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoint) error {

@@ -29,6 +29,8 @@ type job struct {
 	points []series.Points
 	// expiredBefore has the time before which a retention rule has removed points, for each stream whose points lack any.
 	expiredBefore map[series.StreamID]int64
+	// keptSpan is empty unless the job must compare the kept windows of the output, which it covers. interval then divides none of them.
+	keptSpan series.Interval
 }
 
 // observeExpiry returns a client whose reads fill expiredBefore.
@@ -53,6 +55,11 @@ func (j *job) findExpiredEnd(ids []series.StreamID) int64 {
 		}
 	}
 	return expiredEnd
+}
+
+// findComputableStart returns the time from which no input or status word of the result has expired.
+func (j *job) findComputableStart() int64 {
+	return j.findExpiredEnd(slices.Concat(j.instance.inputIDs, j.instance.statusIDs))
 }
 
 func estimateCost(streamCount int, interval series.Interval) float64 {

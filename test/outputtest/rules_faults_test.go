@@ -27,7 +27,7 @@ func (f *fixture) waitForValues(t *testing.T, name string, expected ...float64) 
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		actual, err := f.connection.Raw(t.Context(), series.IDFromName(name), series.AllTime)
 		require.NoError(c, err)
-		require.Equal(c, expected, actual.Values)
+		require.Equal(c, expected, append([]float64(nil), actual.Values...))
 	}, waitTimeout, pollInterval)
 }
 

@@ -44,14 +44,11 @@ func (f *fixture) testFormerInputs(t *testing.T) {
 		f.waitForValues(t, prefix+"out/"+name, 2, 4)
 	}
 	f.waitForValues(t, prefix+"out/paired", 4, 6)
-	retention := series.RetentionRule{Prefix: prefix + "in/", RawAge: time.Hour}
-	_, err = f.connection.PreviewRetentionRule(t.Context(), retention, false) // This flushes.
-	require.NoError(t, err)
-	require.NoError(t, f.connection.SetRetentionRule(t.Context(), retention))
-	for _, name := range names {
-		f.waitForValues(t, getInput(name).Name, 2)
-	}
-	require.NoError(t, f.connection.RemoveRetentionRule(t.Context(), retention.Prefix))
+	f.applyRetention(t, series.RetentionRule{Prefix: prefix + "in/", RawAge: time.Hour}, func() {
+		for _, name := range names {
+			f.waitForValues(t, getInput(name).Name, 2)
+		}
+	})
 
 	t.Log("deletions of inputs while the rules run")
 	deleteInput("running")

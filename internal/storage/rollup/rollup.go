@@ -65,6 +65,11 @@ func (d FlagDigest) WithTime(time int64) FlagDigest {
 // GetSpan returns the smallest interval that has the points of r.
 func (r *Rollup) GetSpan() series.Interval { return series.Interval{Start: r.First, End: r.Last + 1} }
 
+// Describes reports whether points have the times and the statistics of those of r.
+func (r *Rollup) Describes(points series.Points) bool {
+	return len(points.Times) > 0 && r.isRepeatedBy(new(summary.Compute(points.Times, points.Values)))
+}
+
 // isRepeatedBy reports whether the points of other have the times and the statistics of those of r. The order of a sum changes its rounding.
 func (r *Rollup) isRepeatedBy(other *summary.Summary) bool {
 	if r.First != other.First || r.Last != other.Last || r.Count != other.Count || r.NonFinite != other.NonFinite || r.MaxGap != other.MaxGap {
@@ -126,6 +131,11 @@ func (e Extent) FindNextBound(start int64) int64 {
 		return start
 	}
 	return min(AlignAfter(start-1, int64(e.Width)), e.Span.End)
+}
+
+// CoverWindows returns the whole windows that overlap a part of e.Span, which is not empty.
+func (e Extent) CoverWindows(part series.Interval) series.Interval {
+	return series.Interval{Start: AlignDown(part.Start, int64(e.Width)), End: AlignAfter(part.End-1, int64(e.Width))}
 }
 
 // Summarize returns the summary of rollups, which are in time order.
