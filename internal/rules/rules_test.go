@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -259,6 +260,48 @@ func TestDamagedStateKeepsIntactEvents(t *testing.T) {
 	actual, err := state.peekEvents("webhook/r", 10)
 	require.NoError(t, err)
 	assert.Equal(t, []event{events[1], events[3]}, actual)
+}
+
+func TestDamagedPageKeepsTheEventsOfOtherPages(t *testing.T) {
+	path, pageSize := filepath.Join(t.TempDir(), stateFileName), os.Getpagesize()
+	state, err := OpenState(filepath.Dir(path), discardingLogger)
+	require.NoError(t, err)
+	var events []event
+	for index := range pageSize / 50 {
+		events = append(events, event{ID: fmt.Sprintf("event-%04d", index), Value: []byte("1")})
+	}
+	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
+	var pageTypes []string
+	require.NoError(t, state.database.View(func(transaction *bbolt.Tx) error {
+		for {
+			page, err := transaction.Page(len(pageTypes))
+			if page == nil {
+				return err
+			}
+			pageTypes = append(pageTypes, page.Type)
+		}
+	}))
+	require.NoError(t, state.Close())
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, pageTypes, "freelist")
+	for index, pageType := range pageTypes {
+		content := slices.Clone(intact)
+		page := content[index*pageSize : (index+1)*pageSize]
+		expected := slices.DeleteFunc(slices.Clone(events), func(queued event) bool { return bytes.Contains(page, []byte(queued.ID)) })
+		if pageType != "freelist" && len(expected) == len(events) {
+			continue
+		}
+		clear(page)
+		path := filepath.Join(t.TempDir(), stateFileName)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		state, err := OpenState(filepath.Dir(path), discardingLogger)
+		require.NoError(t, err)
+		actual, err := state.peekEvents("webhook/r", len(events))
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual, "page %d (%s)", index, pageType)
+		require.NoError(t, state.Close())
+	}
 }
 
 func TestAlarmWithWrongClock(t *testing.T) {

@@ -80,21 +80,30 @@ func OpenState(directory string, logger *slog.Logger) (*State, error) {
 	return s, nil
 }
 
-// openDatabase reads all of the file, because bbolt has no checksums for its data pages, and panics or faults on a damaged one.
-func openDatabase(path string) (database *bbolt.DB, err error) {
+func openDatabase(path string) (*bbolt.DB, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		if err := checkDatabase(path); err != nil {
+			return nil, err
+		}
+	}
+	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+}
+
+// checkDatabase reads all of the file, because bbolt has no checksums for its data pages, and panics or faults on a damaged one.
+// A panic in bbolt.Open leaves the file locked, so it takes only the shared lock, which admits salvageEvents.
+func checkDatabase(path string) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("read %s: %v", path, cause)
 		}
-		if err != nil && database != nil {
-			database.Close()
-		}
 	}()
-	if database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout}); err != nil {
-		return nil, err
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, PreLoadFreelist: true, Timeout: lockTimeout})
+	if err != nil {
+		return err
 	}
-	return database, database.View(func(transaction *bbolt.Tx) error {
+	defer database.Close()
+	return database.View(func(transaction *bbolt.Tx) error {
 		if info, err := os.Stat(path); err != nil || info.Size() < transaction.Size() {
 			return cmp.Or(err, fmt.Errorf("the file is truncated, expected %d bytes", transaction.Size()))
 		}

@@ -6,6 +6,9 @@
 
 **Fix.** The new file gets each queued alarm of the old one whose checksum is right. A scan of all bytes would find more, but also delivered alarms in free pages, and could send a `raised` without its `cleared`.
 
-**What remains.** The file is the only copy, so a damaged alarm is lost. So are those behind a damaged page of their queue, and all of a truncated file.
+A second independent model tester damaged each page in turn. A damaged list of free pages lost all alarms, because bbolt panicked with the exclusive lock, which the salvage then waited for. The check now takes the shared lock.
+A damaged leaf ended its queue, which is now read from both ends.
 
-**Test.** `TestDamagedStateKeepsIntactEvents`.
+**What remains.** The file is the only copy, so a damaged alarm is lost. So are those below a damaged page that leads to their queue or between two damaged leaves, and all of a truncated file.
+
+**Test.** `TestDamagedStateKeepsIntactEvents` and `TestDamagedPageKeepsTheEventsOfOtherPages`.
