@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // expiryFixture has an hour that is three days old, and whose samples are a second apart.
@@ -58,6 +59,7 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("GoClientReportsExpiry", f.testGoClientReportsExpiry)
 	t.Run("TaggedStatusStreamKeepsWords", f.testTaggedStatusStreamKeepsWords)
 	t.Run("MissingWordsWarn", f.testMissingWordsWarn)
+	t.Run("KnownIssueMissingWordsWithoutAWarning", f.testMissingWordsWithoutAWarning)
 	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
 }
 
@@ -165,6 +167,29 @@ func (f *expiryFixture) testMissingWordsWarn(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, ack.Wait(t.Context()))
 		requireWarning("windows?width=1h", true)
+	}
+}
+
+// testMissingWordsWithoutAWarning has a sample without a word between two that have one. A future time counts as the last minute, however slow the test is.
+func (f *expiryFixture) testMissingWordsWithoutAWarning(t *testing.T) {
+	for name, test := range map[string]struct {
+		start       int64
+		wordOffsets []int64
+	}{"recent": {time.Now().Add(time.Hour).UnixNano(), []int64{0, 2}}, "unpaired": {f.hour.Start, []int64{0, 2, 3}}} {
+		words := series.Points{Values: make([]float64, len(test.wordOffsets))}
+		for _, offset := range test.wordOffsets {
+			words.Times = append(words.Times, test.start+offset)
+		}
+		samples := series.Points{Times: []int64{test.start, test.start + 1, test.start + 2}, Values: []float64{7200, 0, 7200}}
+		require.NoError(t, f.writeRun(t.Context(), []series.Stream{series.Named(name + "/status")}, words))
+		require.NoError(t, f.writeRun(t.Context(), []series.Stream{series.Named(name + "/V")}, samples))
+		code, warnings, body := f.get("windows?width=1h&stream=%s/V&start=%d&end=%d", name, test.start, test.start+4)
+		require.Equal(t, 200, code, body)
+		var err error
+		if !strings.Contains(warnings, "has no status words") {
+			err = fmt.Errorf("%s: no warning of the missing word: %s", name, body)
+		}
+		expectedfailure.RequireFailure(t, err, "no warning of the missing word")
 	}
 }
 
