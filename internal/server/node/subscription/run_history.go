@@ -3,6 +3,7 @@ package subscription
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -11,6 +12,13 @@ import (
 const (
 	maxRecentWrites = 128
 	maxRecentTimes  = 1024
+)
+
+const (
+	// A point counts as one in the future if it is maxClockLead ahead of the node's clock. That affects only the number of reads.
+	maxClockLead = time.Second
+	// A write that is at most liveSpan before a gap is no backlog.
+	liveSpan = time.Minute
 )
 
 // runWrite is an immutable list of the latest writes of runs to a stream, newest first.
@@ -45,14 +53,14 @@ func (w *runWrite) findPreferred(run series.RunID, times []int64) []int64 {
 	return times
 }
 
-// prepend returns the list with a newer write. It retains times.
-func (w *runWrite) prepend(run series.RunID, times []int64) *runWrite {
+// prepend returns the list with a newer write, and the list of the writes that it has lost. It retains times.
+func (w *runWrite) prepend(run series.RunID, times []int64) (_, forgotten *runWrite) {
 	added := w.link(run, times)
 	if added.writeCount < maxRecentWrites && added.timeCount < maxRecentTimes {
-		return added
+		return added, nil
 	}
 	var kept []*runWrite
-	forgotten := added
+	forgotten = added
 	for ; len(kept) < maxRecentWrites/2 && added.timeCount-forgotten.timeCount+len(forgotten.times) <= maxRecentTimes/2; forgotten = forgotten.previous {
 		kept = append(kept, forgotten)
 	}
@@ -60,7 +68,7 @@ func (w *runWrite) prepend(run series.RunID, times []int64) *runWrite {
 	for _, write := range slices.Backward(kept) {
 		shortened = shortened.link(write.run, write.times)
 	}
-	return shortened
+	return shortened, forgotten
 }
 
 func (w *runWrite) link(run series.RunID, times []int64) *runWrite {
@@ -77,9 +85,34 @@ type runHistory struct {
 	writes *runWrite
 	// The stream has no point after lastStoredTime apart from writes. It is series.EndOfTime until the session has read it.
 	lastStoredTime int64
+	// The stream has no point in gap apart from writes. It is empty unless a read has found a point in the future, at which it ends.
+	gap series.Interval
 }
 
-// isCompleteFrom reports whether h.writes decide which run is preferred at time and later.
-func (h *runHistory) isCompleteFrom(time int64) bool {
-	return time > max(h.lastStoredTime, h.writes.getLastForgottenTime())
+// isCompleteAt reports whether h.writes decide which run is preferred at times, which increase.
+func (h *runHistory) isCompleteAt(times []int64) bool {
+	return times[0] > max(h.lastStoredTime, h.writes.getLastForgottenTime()) || times[0] >= h.gap.Start && times[len(times)-1] < h.gap.End
+}
+
+// isInOrder reports whether a write that starts at timestamp follows the others, apart from those in the future.
+func (h *runHistory) isInOrder(timestamp int64) bool {
+	isBeforeFuture := h.gap != series.Interval{} && timestamp < h.gap.End && timestamp+int64(liveSpan) >= h.gap.Start
+	return h.writes == nil || timestamp > h.writes.lastTime || isBeforeFuture
+}
+
+// shortenGap makes the gap start after the forgotten writes in it.
+func (h *runHistory) shortenGap(forgotten *runWrite) {
+	for ; forgotten != nil && h.gap.Start < h.gap.End; forgotten = forgotten.previous {
+		if count, _ := slices.BinarySearch(forgotten.times, h.gap.End); count > 0 {
+			h.gap.Start = max(h.gap.Start, forgotten.times[count-1]+1)
+		}
+	}
+}
+
+// addGap takes the gap of a read. A later snapshot has more of the live points, whose writes can still follow.
+func (h *runHistory) addGap(gap series.Interval) {
+	if gap.End == h.gap.End {
+		gap.Start = min(gap.Start, h.gap.Start)
+	}
+	h.gap = gap
 }

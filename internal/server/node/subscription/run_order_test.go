@@ -16,7 +16,7 @@ func TestLiveWriteOvertakesOnlyTheUndecidedWritesOfABacklog(t *testing.T) {
 		expected      []int64
 	}{"InOrder": {20, nil}, "Backlog": {5, []int64{30}}} {
 		filter, streams, run := newRunFilter(), []*pb.Stream{{}}, series.MakeRunID(1, 0)
-		filter.histories[streams[0]] = &runHistory{writes: (*runWrite)(nil).prepend(run, []int64{10}), lastStoredTime: 20}
+		filter.histories[streams[0]] = &runHistory{writes: (*runWrite)(nil).link(run, []int64{10}), lastStoredTime: 20}
 		require.Empty(t, filter.addWrite(streams, run, []int64{test.undecidedTime})[0], name)
 		require.Equal(t, test.expected, filter.addWrite(streams, run, []int64{30})[0], name)
 	}

@@ -39,8 +39,8 @@ type runFilter struct {
 
 // runOutcome is the effect of a write on the streams that share a list of writes.
 type runOutcome struct {
-	preferredTimes []int64
-	writes         *runWrite
+	preferredTimes    []int64
+	writes, forgotten *runWrite
 }
 
 func newRunFilter() runFilter {
@@ -76,18 +76,19 @@ func (f *runFilter) addWrite(streams []*pb.Stream, run series.RunID, times []int
 		}
 		outcome, isKnown := f.outcomes[history.writes]
 		if !isKnown {
-			outcome = runOutcome{history.writes.findPreferred(run, times), history.writes}
+			outcome = runOutcome{preferredTimes: history.writes.findPreferred(run, times), writes: history.writes}
 			if len(outcome.preferredTimes) > 0 {
-				outcome.writes = history.writes.prepend(run, outcome.preferredTimes)
+				outcome.writes, outcome.forgotten = history.writes.prepend(run, outcome.preferredTimes)
 			}
 			f.outcomes[history.writes] = outcome
 		}
-		if len(outcome.preferredTimes) == 0 || history.isCompleteFrom(outcome.preferredTimes[0]) && !f.mustKeepOrder(stream) {
+		if len(outcome.preferredTimes) == 0 || history.isCompleteAt(outcome.preferredTimes) && !f.mustKeepOrder(stream) {
 			preferredTimes[index] = outcome.preferredTimes
 		} else {
-			f.addUndecided(stream, outcome.preferredTimes, history.writes == nil || outcome.preferredTimes[0] > history.writes.lastTime)
+			f.addUndecided(stream, outcome.preferredTimes, history.isInOrder(outcome.preferredTimes[0]))
 		}
 		history.writes = outcome.writes
+		history.shortenGap(outcome.forgotten)
 	}
 	return preferredTimes
 }

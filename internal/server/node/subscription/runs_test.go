@@ -166,6 +166,34 @@ func TestLiveRunsOfTwoCollectorsNeedOneRead(t *testing.T) {
 	})
 }
 
+func TestLiveRunsNeedFewReadsAfterPointsInTheFuture(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		const frameCount = 1000
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		r.limits.PagePoints = DefaultLimits.PagePoints
+		m, expected := r.startRunMirror(ctx), makeValues(0, frameCount, 1)
+		initialCount := r.streamSnapshotCount
+		for index := range int64(frameCount) {
+			if index%400 == 0 { // The last one is within the gap that precedes the others.
+				future := time.Now().Add(time.Hour).UnixNano() - index
+				r.writeRun(runStreams, 1, []int64{future})
+				expected[future] = 1
+			}
+			r.writeRun(runStreams, 1, []int64{index})
+			synctest.Wait()
+			r.writeRun(runStreams, 2, []int64{max(index-30, 0)})
+		}
+		synctest.Wait()
+		require.LessOrEqual(t, r.streamSnapshotCount-initialCount, 4)
+		for timestamp := range expected { // The session has forgotten most of these writes.
+			r.writeRun(runStreams, 2, []int64{timestamp})
+		}
+		synctest.Wait()
+		require.Equal(t, expected, m.content["c"])
+	})
+}
+
 func TestSlowReadsOfUndecidedTimesAreCombined(t *testing.T) {
 	runWithRange(t, func(t *testing.T, r *testRange) {
 		const frameCount, frameInterval, readDuration = 1000, 10 * time.Millisecond, 50 * time.Millisecond

@@ -60,6 +60,8 @@ type undecidedStream struct {
 	// remaining is the part of the interval that follows points, and lastTime the last time of the stream.
 	remaining series.Interval
 	lastTime  int64
+	// gap is empty, or the interval without points that ends at the first point in the future.
+	gap series.Interval
 }
 
 // mustReadBefore reports whether the sender must first decide its undecided times. An entry without points can change the selection.
@@ -170,6 +172,7 @@ func (s *sender) addReadPoints(read *undecidedRead) error {
 	for _, result := range read.streams {
 		if history := filter.histories[result.stream]; history != nil {
 			history.lastStoredTime = min(history.lastStoredTime, result.lastTime)
+			history.addGap(result.gap)
 		}
 		for start, count := 0, len(result.points.Times); start < count; start += batch.MaxPoints {
 			s.builder.addChange(newWrite(result.stream, result.points.Slice(start, min(start+batch.MaxPoints, count))))
@@ -194,6 +197,9 @@ func (s *Server) readUndecided(ctx context.Context, state tree.RangeState, id se
 		target.lastTime = math.MinInt64
 		return nil
 	}
+	if future := s.Scheduler.Now().Add(maxClockLead).UnixNano(); err == nil && target.lastTime >= future {
+		target.gap, err = findGap(ctx, reader, future)
+	}
 	if err != nil {
 		return err
 	}
@@ -217,4 +223,17 @@ func (s *Server) readUndecided(ctx context.Context, state tree.RangeState, id se
 		return nil
 	}
 	return err
+}
+
+// findGap returns the interval without points that ends at the first point from timestamp on, which must exist.
+func findGap(ctx context.Context, reader *tree.Reader, timestamp int64) (series.Interval, error) {
+	end, err := reader.FindNearestTime(ctx, timestamp, series.Forward)
+	if err != nil {
+		return series.Interval{}, err
+	}
+	previous, err := reader.FindNearestTime(ctx, timestamp, series.Backward)
+	if series.HasCode(err, series.CodeNotFound) {
+		return series.Interval{Start: series.MinTime, End: end}, nil
+	}
+	return series.Interval{Start: previous + 1, End: end}, err
 }
