@@ -66,7 +66,7 @@ func (t tagTable) parseTagValue(cell, queryKey, decimalMark string) (string, err
 		return removeGroupMarks("."), nil
 	case queryKey == "side" && (strings.EqualFold(cell, "primary") || strings.EqualFold(cell, "secondary")):
 		return strings.ToLower(cell), nil
-	default:
-		return cell, nil
+	default: // A no-break space looks like the space of a filter, which would not match it.
+		return strings.ReplaceAll(cell, "\u00a0", " "), nil
 	}
 }

@@ -60,7 +60,7 @@ func TestTagValuesAreStoredAsQueriesReadThem(t *testing.T) {
 		{"kv", "132.790", ",", "132790"}, {"kv", "-1.234.567,5", ",", "-1234567.5"}, {"kv", "1 234,5", ",", "1234.5"}, {"kv", "132.790", ".", "132.790"},
 		{"Nominal", "132,790.5", "", "132790.5"}, {"nominal", "132,790", ".", "132790"}, {"nominal", "132 790", ",", "132790"}, {"nominal", "132'790", "", "132790"},
 		{"buses", "101,102", ".", "101,102"}, {"address", "192.168.100.200", ",", "192.168.100.200"}, {"version", "1.2", ",", "1.2"}, {"scale", "0.125", "", "0.125"},
-		{"Side", "Secondary", "", "secondary"},
+		{"Side", "Secondary", "", "secondary"}, {"bay", "Line\u00a04", "", "Line 4"},
 	} {
 		rows, err := ReadTagTable(strings.NewReader("name;"+test.title+"\na;"+test.cell+"\n"), Options{DecimalMark: test.decimalMark})
 		require.NoError(t, err, test)
