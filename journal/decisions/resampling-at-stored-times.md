@@ -13,7 +13,7 @@ The rejected options below were argued, not built, unless they have a figure.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| The default for a lower rate | The mean within half a period, which stays within its samples | The low-pass filter, which then omits 20 rows for each lost frame, and all of a short record |
+| The default for a lower rate | The mean within half a period, which stays within its samples. It aliased, and is now [a limited filter](../bugs/quantities/default-downsampling-aliases.md). | The low-pass filter, which then omits 20 rows for each lost frame, and all of a short record |
 | When the default is a mean | For each row with at least two samples | An estimate of the stream's rate, which needs neighbors and a tolerance. From 60 to 50 Hz, a plain mean is the nearest sample, up to 10 ms away. |
 | A sample midway between two rows | Half in each | A half-open interval, which delays a ramp by half a sample: 0.075° for an angle at 0.05 Hz off nominal, from 120 to 30 Hz |
 | The same, by integrating the line through the samples | No | It weights values that were not measured, and smooths a stream at its own rate. |

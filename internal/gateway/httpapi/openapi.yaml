@@ -1020,7 +1020,7 @@ components:
       name: interpolation
       in: query
       schema: {type: string, enum: [auto, mean, lowpass, linear, previous], default: auto}
-      description: The method of resampling. auto is mean for a row with at least two samples within half a period, and otherwise linear.
+      description: The method of resampling. auto is a low-pass filter without overshoot for a stream that is faster than rate, and otherwise linear.
     max_gap:
       name: max_gap
       in: query

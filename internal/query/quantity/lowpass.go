@@ -88,10 +88,14 @@ func (s *filterSum) addSample(duration, distance, value float64) {
 	s.previous = value
 	s.filtered.addSample(duration*getFilterWeight(distance), distance, value)
 	if math.Abs(distance) <= slopeRadius {
-		s.fitted.addSample(1, distance, value)
-		s.squaredDistance += distance * distance
-		s.distanceValue += distance * value
+		s.fitSample(distance, value)
 	}
+}
+
+func (s *filterSum) fitSample(distance, value float64) {
+	s.fitted.addSample(1, distance, value)
+	s.squaredDistance += distance * distance
+	s.distanceValue += distance * value
 }
 
 // computeValue corrects the weighted mean by the slope. With rounded times, the weights

@@ -29,7 +29,7 @@ type Method int
 
 // The methods. docs/quantities.md defines them.
 const (
-	MethodAuto Method = iota // MethodMean for a row with at least two samples, and otherwise MethodLinear.
+	MethodAuto Method = iota // The result of aliasFilter, or else MethodMean for a row with at least two samples, or else MethodLinear.
 	MethodMean
 	MethodLowPass
 	MethodLinear
@@ -98,11 +98,13 @@ func (r *Resampling) getNeighborDistance() int64 {
 
 // getRadius bounds the distance between a row and the samples that it combines, apart from its two neighbors.
 func (r *Resampling) getRadius() int64 {
-	if r.Method == MethodLowPass {
+	if r.Method == MethodLowPass || r.Method == MethodAuto {
 		return int64(filterRadius*r.Rate.getPeriod()) + maxTimeError
 	}
-	return int64(r.Rate.getPeriod()/2) + 1 + maxTimeError
+	return r.getMeanRadius()
 }
+
+func (r *Resampling) getMeanRadius() int64 { return int64(r.Rate.getPeriod()/2) + 1 + maxTimeError }
 
 // addMargins returns the interval of the samples that can determine a value in interval.
 func (r *Resampling) addMargins(interval series.Interval) series.Interval {
@@ -117,7 +119,7 @@ func (r *Resampling) AddRadius(interval series.Interval) series.Interval {
 	if r == nil {
 		return interval
 	}
-	return widenInterval(interval, r.getRadius())
+	return widenInterval(interval, r.getMeanRadius())
 }
 
 func widenInterval(interval series.Interval, margin int64) series.Interval {

@@ -35,6 +35,9 @@ func resampleByDefinition(stored series.Points, r Resampling, fullTurn float64) 
 				value, exists = fitted, true
 			}
 		}
+		if filtered := suppressAliasesByDefinition(stored, r, rowTime, fullTurn != 0); r.Method == MethodAuto && !math.IsNaN(filtered) {
+			value = filtered
+		}
 		if exists {
 			rows.Times, rows.Values = append(rows.Times, rowTime), append(rows.Values, value)
 		}
@@ -107,6 +110,39 @@ func filterByDefinition(stored series.Points, r Resampling, rowTime int64) (floa
 		sum.addSample(1, float64(stored.Times[index-1]-rowTime)/period, stored.Values[index-1])
 	}
 	return sum.computeValue(), minDistance <= period+1 && maxDistance <= 1.5*minDistance
+}
+
+// suppressAliasesByDefinition returns NaN for a row that MethodAuto does not filter.
+func suppressAliasesByDefinition(stored series.Points, r Resampling, rowTime int64, isAngle bool) float64 {
+	period := r.Rate.getPeriod()
+	getDistance := func(index int) float64 { return float64(stored.Times[index] - stored.Times[index-1]) }
+	startsSegment := func(index int) bool {
+		return index == 0 || index == len(stored.Times) || isAngle && hasGapBefore(stored, r, index) || getDistance(index) > 1.5*period ||
+			index > 1 && min(getDistance(index), getDistance(index-1)) >= 0.995*period
+	}
+	end, _ := slices.BinarySearch(stored.Times, rowTime)
+	start := end
+	for !startsSegment(start) && stored.Times[start-1] > rowTime-int64(filterRadius*period) {
+		start--
+	}
+	for !startsSegment(end) && stored.Times[end] < rowTime+int64(filterRadius*period) {
+		end++
+	}
+	if start == end || rowTime-stored.Times[start] < int64(2*period) || stored.Times[end-1]-rowTime < int64(2*period) {
+		return math.NaN()
+	}
+	sum, nearValues := filterSum{reference: stored.Values[start]}, []float64{}
+	for index := start; index < end; index++ {
+		sum.addSample(1, float64(stored.Times[index]-rowTime)/period, stored.Values[index])
+		if index > start && stored.Times[index] > rowTime-int64(period/2) && stored.Times[index-1] < rowTime+int64(period/2) {
+			nearValues = append(nearValues, stored.Values[index-1], stored.Values[index])
+		}
+	}
+	span, distanceCount := float64(stored.Times[end-1]-stored.Times[start]), float64(end-start-1)
+	if (span+1e6)/distanceCount >= 0.995*period || sum.filtered.weight*span/distanceCount < 0.5*period/(2*filterCutoff) {
+		return math.NaN()
+	}
+	return min(max(sum.computeValue(), slices.Min(nearValues)), slices.Max(nearValues))
 }
 
 // phasorEnvelopes have an amplitude of about 100, and take periods of the result. Resampling the inputs of a quantity distorted each.

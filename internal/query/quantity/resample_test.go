@@ -2,6 +2,8 @@ package quantity
 
 import (
 	"math"
+	"math/cmplx"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
@@ -56,6 +58,57 @@ func TestLowPassKeepsLowFrequenciesAndRemovesThoseThatWouldAlias(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDefaultDownsamplingDoesNotAlias(t *testing.T) {
+	for _, test := range []struct {
+		inputRate, outputRate float64
+		text                  string
+	}{{120, 30, "30"}, {60, 30, "30"}, {60, 50, "50"}, {30, 1, "1"}} {
+		for _, fraction := range []float64{0.51, 0.58, 0.83, 0.97, 1.9} {
+			if fraction*test.outputRate >= test.inputRate/2 {
+				continue
+			}
+			computeTone := func(fraction, seconds float64) float64 {
+				return math.Cos(2 * math.Pi * fraction * test.outputRate * seconds)
+			}
+			actual := resampleSignal(t, MethodAuto, "V", test.inputRate, test.text, series.AllTime, func(seconds float64) float64 {
+				return computeTone(0.05, seconds) + computeTone(fraction, seconds)
+			})
+			require.GreaterOrEqual(t, len(actual.Times), int(2999*test.outputRate/test.inputRate)+1, "no row is omitted")
+			for index := filterRadius; index < len(actual.Times)-filterRadius-1; index++ {
+				expected := computeTone(0.05, float64(actual.Times[index])/1e9)
+				require.InDelta(t, expected, actual.Values[index], 0.01, "rate=%s fraction=%v index=%d", test.text, fraction, index)
+			}
+		}
+	}
+}
+
+func TestDefaultDownsamplingDoesNotAliasWithLostFrames(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	isLost := map[float64]bool{}
+	for range 60 {
+		isLost[float64(random.IntN(3000))] = true
+	}
+	actual := resampleSignal(t, MethodAuto, "V", 120, "30", series.AllTime, func(seconds float64) float64 {
+		if isLost[math.Round(seconds*120)] {
+			return math.NaN()
+		}
+		return math.Cos(2 * math.Pi * 20 * seconds)
+	})
+	var alias complex128
+	for index, value := range actual.Values {
+		alias += cmplx.Rect(2*value/float64(len(actual.Values)), 2*math.Pi*10*float64(actual.Times[index])/1e9)
+	}
+	require.Less(t, cmplx.Abs(alias), 0.02, "a mean leaves 0.37")
+}
+
+func TestDefaultDownsamplingKeepsTheLevelsAroundAStep(t *testing.T) {
+	actual := resampleSignal(t, MethodAuto, "V", 120, "30", series.Interval{Start: 9e9, End: 11e9}, func(seconds float64) float64 {
+		return 100 - 40*math.Floor(seconds/10)
+	})
+	require.Equal(t, slices.Repeat([]float64{100}, 30), actual.Values[:30])
+	require.Equal(t, slices.Repeat([]float64{60}, 29), actual.Values[31:])
 }
 
 func TestALowerRateKeepsARotatingAngleExactlyAtWrapsLostFramesAndGaps(t *testing.T) {

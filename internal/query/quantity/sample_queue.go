@@ -40,6 +40,9 @@ type sampleQueue struct {
 	// filter is nil for MethodLinear and MethodPrevious. filtered has its results.
 	filter   rowFilter
 	filtered []series.Point
+	// aliasFilter is set for MethodAuto. Its results, which are in smoothed, replace the finite values of the other rules.
+	aliasFilter rowFilter
+	smoothed    []series.Point
 	// determinedEnd is the time before which no further sample can change a row.
 	determinedEnd int64
 	// unfilteredCount is the number of rows outside gaps that MethodLowPass has omitted.
@@ -58,6 +61,9 @@ func (r *Resampling) newSampleQueue(resampled *Quantity, method Method) *sampleQ
 	case MethodAuto, MethodMean:
 		isAngle := q.fullTurn != 0 || resampled.result.isUnwrapped
 		q.filter = &meanFilter{rate: r.Rate, fullTurn: q.fullTurn, isAngle: isAngle, isAuto: method == MethodAuto, emit: emit}
+		if method == MethodAuto {
+			q.aliasFilter = &aliasFilter{rate: r.Rate, fullTurn: q.fullTurn, isAngle: isAngle, emit: func(row series.Point) { q.smoothed = append(q.smoothed, row) }}
+		}
 	case MethodLowPass:
 		q.filter = &lowPassFilter{rate: r.Rate, fullTurn: q.fullTurn, emit: emit}
 	}
@@ -93,6 +99,9 @@ func (q *sampleQueue) advanceTime(knownTime int64) {
 	if q.filter != nil {
 		q.filter.closeRows(q.determinedEnd)
 	}
+	if q.aliasFilter != nil {
+		q.aliasFilter.closeRows(q.determinedEnd)
+	}
 }
 
 func (q *sampleQueue) addPoint(next *neighborhood) {
@@ -100,6 +109,9 @@ func (q *sampleQueue) addPoint(next *neighborhood) {
 	followsGap := next.index == 0 || uint64(point.Time-next.Times[next.index-1]) > q.maxDistance || !q.hasMaxGap && next.exceedsNeighbors()
 	if q.filter != nil {
 		q.filter.addSample(next, followsGap)
+	}
+	if q.aliasFilter != nil {
+		q.aliasFilter.addSample(next, followsGap)
 	}
 	if q.method == MethodPrevious { // A row would otherwise hold the previous frame wherever a time was rounded up.
 		point.Time = next.restoreRoundedTime(q.rate)
@@ -144,16 +156,28 @@ func (q *sampleQueue) discardBefore(rowTime int64) {
 	for len(q.samples) > 1 && q.samples[1].Time <= rowTime {
 		q.samples = q.samples[1:]
 	}
-	count := slices.IndexFunc(q.filtered, func(row series.Point) bool { return row.Time >= rowTime })
-	if count < 0 {
-		count = len(q.filtered)
+	q.filtered, q.smoothed = discardRowsBefore(q.filtered, rowTime), discardRowsBefore(q.smoothed, rowTime)
+}
+
+func discardRowsBefore(rows []series.Point, rowTime int64) []series.Point {
+	for len(rows) > 0 && rows[0].Time < rowTime {
+		rows = rows[1:]
 	}
-	q.filtered = q.filtered[count:]
+	return rows
 }
 
 // takeValue returns the value at rowTime, and a lower bound of the next time at which the quantity has one.
 func (q *sampleQueue) takeValue(rowTime int64) (value float64, isPresent bool, nextTime int64) {
 	q.discardBefore(rowTime)
+	value, isPresent, nextTime = q.selectValue(rowTime)
+	if len(q.smoothed) > 0 && q.smoothed[0].Time == rowTime && summary.IsFinite(value) {
+		value = q.smoothed[0].Value
+	}
+	return value, isPresent, nextTime
+}
+
+// selectValue is takeValue without q.aliasFilter.
+func (q *sampleQueue) selectValue(rowTime int64) (value float64, isPresent bool, nextTime int64) {
 	filteredTime := series.EndOfTime
 	if len(q.filtered) > 0 {
 		if filteredTime = q.filtered[0].Time; filteredTime == rowTime {
