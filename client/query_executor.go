@@ -22,6 +22,14 @@ func (c *Client) newPlan(ids []series.StreamID, interval series.Interval) *query
 	}
 }
 
+// convertError gives an error of an executor, which can be that of its context, the type *series.Error.
+func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return series.AsError(err)
+}
+
 // scanResult runs a query when its result is iterated.
 func scanResult[T any](ctx context.Context, run func(context.Context) (query.Result[T], error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {

@@ -25,14 +25,15 @@ func (c *Client) WithoutFlaggedSamples() *Client {
 // FindStatusStreams returns the status stream of each of ids, or nil if it has none. A subscriber
 // that adds those to its selection can apply series.IsFlagged to the word at the time of each point.
 func (c *Client) FindStatusStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	return c.NewExecutor().FindStatusStreams(ctx, c.newPlan(ids, series.AllTime))
+	streams, err := c.NewExecutor().FindStatusStreams(ctx, c.newPlan(ids, series.AllTime))
+	return streams, convertError(err)
 }
 
 // FindFlaggedPoints reports whether each of points has a bad status word. They are a result of Latest, Earliest or Nearest for ids.
 func (c *Client) FindFlaggedPoints(ctx context.Context, ids []series.StreamID, points []*series.Point) ([]bool, error) {
 	isFlagged, err := c.NewExecutor().FindFlaggedPoints(ctx, c.WithoutFlaggedSamples().newPlan(ids, series.AllTime), points)
 	if err != nil {
-		return nil, err
+		return nil, convertError(err)
 	}
 	results := make([]bool, len(ids))
 	for index := range results {

@@ -24,7 +24,7 @@ func (c *Client) FindEvents(ctx context.Context, ids []series.StreamID, interval
 	if err == nil {
 		err = executor.CheckExpiry(ctx)
 	}
-	return events, takeWarnings(), err
+	return events, takeWarnings(), convertError(err)
 }
 
 // AggregateOptions has at most one of its fields.
@@ -63,5 +63,5 @@ func (c *Client) CheckQuality(ctx context.Context, ids []series.StreamID, interv
 	if err == nil {
 		err = executor.CheckExpiry(ctx)
 	}
-	return reports, takeWarnings(), err
+	return reports, takeWarnings(), convertError(err)
 }

@@ -45,7 +45,8 @@ func logPartWarnings[T any](parts iter.Seq2[Part[T], error]) iter.Seq2[Part[T], 
 // A query that names no time, with series.MinTime or series.EndOfTime, asks for the data that remains, so it only logs the expiry.
 func readUnexpired[T any](c *Client, start int64, read func(*Client) (T, error)) (T, error) {
 	if c.reader.ObserveExpiry != nil {
-		return read(c)
+		result, err := read(c)
+		return result, convertError(err)
 	}
 	var first struct {
 		sync.Mutex
@@ -67,5 +68,5 @@ func readUnexpired[T any](c *Client, start int64, read func(*Client) (T, error))
 		}
 		logWarning(series.Warning{Code: series.WarningExpired, Message: first.failure.Message})
 	}
-	return result, err
+	return result, convertError(err)
 }

@@ -77,4 +77,18 @@ func TestFleetCommands(t *testing.T) {
 		_, err = runner.tryCommand(t, "export", "--prefix=pmu0", "-o", "event")
 		require.ErrorContains(t, err, "has an export with other parameters")
 	})
+	t.Run("ExportDoesNotResumeFromAnotherSnapshot", func(t *testing.T) {
+		arguments := []string{"export", "--prefix=pmu00", "--snapshot=report", "-o", "report/"}
+		_, err := connection.CreateSnapshot(t.Context(), "report", series.SnapshotSelection{})
+		require.NoError(t, err)
+		for range 2 {
+			runner.runCommand(t, arguments...)
+			require.NoError(t, os.Remove(filepath.Join(runner.directory, "report/points/part-00000.parquet")))
+		}
+		require.NoError(t, connection.DeleteSnapshot(t.Context(), "report"))
+		_, err = connection.CreateSnapshot(t.Context(), "report", series.SnapshotSelection{})
+		require.NoError(t, err)
+		_, err = runner.tryCommand(t, arguments...)
+		require.ErrorContains(t, err, "its snapshot was deleted")
+	})
 }

@@ -48,7 +48,7 @@ func (e *Executor) Aggregate(ctx context.Context, plan *Plan) (result AggregateR
 	if result.Unit, fullTurn, err = quantity.FindCommonUnit(data.quantities); err != nil {
 		return result, err
 	}
-	if plan.Windows == nil && len(data.streams) > MaxJoinedStreams && plan.Tolerance == 0 && len(plan.Quantities) == 0 {
+	if plan.Windows == nil && needsSlices(data) {
 		result.Result, err = e.aggregateSlices(ctx, data, fullTurn)
 		return result, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,9 +20,20 @@ const (
 	// sliceCellBytes includes the spare capacity of a row.
 	sliceCellBytes = 12
 	firstSliceSpan = uint64(time.Second)
+	// maxResampledJoinCount is the number of streams whose rows a join can hold while it waits for the end of a gap in one.
+	maxResampledJoinCount = 64
 )
 
 var errSliceFull = errors.New("the slice has too many values")
+
+// needsSlices reports whether data may not fit in a join, and none of its rows depends on the interval of the scan.
+func needsSlices(data dataset) bool {
+	streamCount := max(len(data.streams), quantity.CountInputStreams(data.quantities))
+	if data.plan.Resampling != nil {
+		return streamCount > maxResampledJoinCount && !slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasState)
+	}
+	return streamCount > MaxJoinedStreams && data.plan.Tolerance == 0 && len(data.plan.Quantities) == 0
+}
 
 // aggregateSlices is aggregateRows for more streams than fit in a join, which holds a leaf of each.
 // It reads all streams for one slice of time after another, and adapts the length of those to its memory.
@@ -38,7 +50,11 @@ func (e *Executor) aggregateSlices(ctx context.Context, data dataset, fullTurn f
 	sorted := data
 	sorted.quantities = reorder(data.quantities, e.sortByRange(data.streams))
 	return Result[[]series.Aggregate]{data.streams, func(yield func([]series.Aggregate, error) bool) {
-		for span := firstSliceSpan; start < end; {
+		span, omitted := firstSliceSpan, make([]quantity.Omissions, len(sorted.quantities))
+		if resampling := data.reader.Resampling; resampling != nil { // Each slice also reads margins, so the first is as long as its rows permit.
+			span = max(uint64(min(0.75*maxSliceCells/float64(len(data.streams)+timeCellCount)/resampling.Rate.Hertz()*1e9, 0x1p62)), 1)
+		}
+		for start < end {
 			span = min(span, uint64(end-start))
 			sorted.interval = series.Interval{Start: start, End: start + int64(span)}
 			aggregates, cellCount, err := e.aggregateSlice(ctx, sorted, fullTurn)
@@ -49,7 +65,13 @@ func (e *Executor) aggregateSlices(ctx context.Context, data dataset, fullTurn f
 			if !yield(aggregates, err) || err != nil {
 				return
 			}
+			for index, scanned := range sorted.quantities {
+				omitted[index].Add(scanned)
+			}
 			start, span = sorted.interval.End, max(uint64(min(float64(span)*min(0.75*maxSliceCells/float64(cellCount+1), 8), 0x1p62)), 1)
+		}
+		for index, scanned := range sorted.quantities {
+			e.addWarnings(omitted[index].ListWarnings(scanned.Stream.Name)...)
 		}
 	}, ctx}, err
 }
@@ -62,7 +84,7 @@ func (e *Executor) aggregateSlice(ctx context.Context, data dataset, fullTurn fl
 	}
 	rowByTime := map[int64]*row{}
 	var previousRows []*row // Those of the previous part, which usually has the same times.
-	for part, err := range e.scanPoints(ctx, data).Parts {
+	for part, err := range e.scanQuantityPoints(ctx, data) {
 		if err != nil {
 			return nil, 0, err
 		}

@@ -117,17 +117,26 @@ type listingOwner struct {
 func (o listingOwner) ListStreams(_ context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
 	response := &pb.ListStreamsResponse{SupportsComparisons: true}
 	for _, index := range request.Ranges {
-		response.Streams = append(response.Streams, o.streams[index]...)
+		for _, stream := range o.streams[index] {
+			if stream.Name > request.After.GetName() {
+				response.Streams = append(response.Streams, stream)
+			}
+		}
 	}
 	response.MatchCount, response.Streams = uint64(len(response.Streams)), response.Streams[:min(len(response.Streams), int(request.Limit))]
 	return response, nil
 }
 
 func TestSelectionAboveTheLimitIsVisitedInParts(t *testing.T) {
+	t.Run("ManyRanges", func(t *testing.T) { testSelectionAboveTheLimit(t, 7) })
+	t.Run("OneRange", func(t *testing.T) { testSelectionAboveTheLimit(t, 1) })
+}
+
+func testSelectionAboveTheLimit(t *testing.T, rangeCount int) {
 	const streamCount = MaxSelectedStreams + 1
-	router := make(listingRouter, 7)
+	router := make(listingRouter, rangeCount)
 	for index := range streamCount {
-		router[index%len(router)] = append(router[index%len(router)], pb.NewStream(series.Named(fmt.Sprint(index))))
+		router[index%len(router)] = append(router[index%len(router)], pb.NewStream(series.Named(fmt.Sprintf("%06d", index))))
 	}
 	executor, isSelected := Executor{Reader: source.NewReader(task.System, router)}, map[series.StreamID]bool{}
 	selectedCount := 0
@@ -139,4 +148,19 @@ func TestSelectionAboveTheLimitIsVisitedInParts(t *testing.T) {
 		return err
 	}))
 	require.Equal(t, []int{streamCount, streamCount}, []int{len(isSelected), selectedCount})
+}
+
+func TestQualityListsAStreamBelowItsRate(t *testing.T) {
+	for received, expected := range map[uint64]series.QualityState{500: series.QualityGaps, 599: ""} {
+		var report series.QualityReport
+		report.Expected, report.Received = 600, received
+		classifyQuality(&report, false)
+		require.Equal(t, expected, report.State, received)
+	}
+}
+
+// A join would hold the rows of all these streams during a gap in one.
+func TestResampledAggregateOfManyStreamsIsSliced(t *testing.T) {
+	data := dataset{plan: &Plan{Resampling: new(quantity.Resampling)}, streams: make([]series.Stream, 3000)}
+	require.True(t, needsSlices(data))
 }

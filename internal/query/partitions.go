@@ -76,7 +76,11 @@ func (e *Executor) PlanPartitions(ctx context.Context, plan *Plan, rowCount int)
 			extent.Start -= (extent.Start%int64(step) + int64(step)) % int64(step)
 		}
 	}
-	return divideLoads(loads, extent, step, float64(rowCount))
+	partitions, err := divideLoads(loads, extent, step, float64(rowCount))
+	if err != nil {
+		return nil, err
+	}
+	return e.balanceTimes(ctx, plan, partitions, step)
 }
 
 // limitToRows replaces each omitted bound of plan by that of the rows of ids. A resampled row can precede the first point, or follow the last.
@@ -91,19 +95,24 @@ func (e *Executor) limitToRows(ctx context.Context, plan *Plan, ids []series.Str
 	return series.Interval{Start: start, End: max(min(covered.End, plan.Bounds.End), start)}, err
 }
 
-func (e *Executor) addLoads(ctx context.Context, plan *Plan, streams []series.Stream, interval series.Interval, loads []rangeLoad) error {
-	stride := len(streams)/sampledStreamCount + 1
+// sampleStreams returns up to maxCount of streams, which are stride apart.
+func sampleStreams(streams []series.Stream, maxCount int) (sampled []series.StreamID, stride int) {
+	stride = len(streams)/maxCount + 1
 	stride += 1 - stride%2 // The names of a device's channels repeat with an even period more often than with an odd one.
-	var sampled []series.StreamID
 	for index := 0; index < len(streams); index += stride {
 		sampled = append(sampled, streams[index].ID)
 	}
+	return sampled, stride
+}
+
+func (e *Executor) addLoads(ctx context.Context, plan *Plan, streams []series.Stream, interval series.Interval, loads []rangeLoad) error {
+	sampled, stride := sampleStreams(streams, sampledStreamCount)
 	grid := quantity.CoverInterval(interval)
 	totals, err := e.Reader.WithArithmeticMeans().WindowsMany(ctx, sampled, grid.Interval, grid.Width)
 	if err != nil {
 		return err
 	}
-	maxRowCount, duration := math.Inf(1), float64(uint64(interval.End-interval.Start))
+	maxRowCount, duration := math.Inf(1), measureDuration(interval)
 	if plan.Windows != nil {
 		maxRowCount = math.Ceil(duration / float64(plan.Windows.Width))
 	}

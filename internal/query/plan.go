@@ -22,6 +22,8 @@ type Selection struct {
 	Ranges *source.RangeSpan
 	// MustExist fails for an unknown stream, and for a Filter that matches none.
 	MustExist bool
+	// page, if not nil, keeps only the first matches of Filter, and receives the last of them.
+	page *namePage
 }
 
 // SelectIDs returns the selection of exactly ids.

@@ -81,11 +81,15 @@ func (e *Executor) scanPoints(ctx context.Context, data dataset) Result[series.P
 		result.Parts = e.getPointReader(data.plan).ScanRaw(ctx, data.listInputIDs(), data.interval)
 		return result
 	}
+	result.Parts = appendWarnings(e, data, e.scanQuantityPoints(ctx, data))
+	return result
+}
+
+func (e *Executor) scanQuantityPoints(ctx context.Context, data dataset) iter.Seq2[series.Part[series.Points], error] {
 	preload := func(ctx context.Context, ids []series.StreamID, interval series.Interval) (quantity.Preloaded, error) {
 		return e.Reader.WithArithmeticMeans().Preload(ctx, ids, interval)
 	}
-	result.Parts = appendWarnings(e, data, data.reader.ScanManyPoints(ctx, preload, data.quantities, data.interval))
-	return result
+	return data.reader.ScanManyPoints(ctx, preload, data.quantities, data.interval)
 }
 
 // ScanBatches is ScanPoints in batches that can have many streams. The caller must cancel ctx.

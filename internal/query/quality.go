@@ -20,6 +20,8 @@ const (
 	// By default, a stream has stopped after stoppedPeriodCount periods, and at least minStoppedAfter.
 	stoppedPeriodCount = 10
 	minStoppedAfter    = 5 * time.Second
+	// A stream without gaps can lack one in maxDriftDivisor of its expected points.
+	maxDriftDivisor = 100
 )
 
 // CheckQuality returns the selected streams that have a problem: first those that have stopped, from
@@ -120,9 +122,11 @@ func (e *Executor) appendQualityReports(ctx context.Context, reports []series.Qu
 
 // classifyQuality sets LostFraction, and State to the largest cause of it, or to "".
 func classifyQuality(report *series.QualityReport, isStopped bool) {
-	var missingCount uint64
+	missingCount := report.Expected - min(report.Received+report.Flagged, report.Expected)
 	if report.GapCount > 0 {
-		missingCount = max(report.Expected-min(report.Received+report.Flagged, report.Expected), 1)
+		missingCount = max(missingCount, 1)
+	} else if missingCount <= 2+report.Expected/maxDriftDivisor { // The bounds and a drifting clock explain that, and a lower rate any more.
+		missingCount = 0
 	}
 	if lostCount := missingCount + report.Flagged + report.NonFinite; lostCount > 0 {
 		report.LostFraction = float64(lostCount) / float64(max(report.Expected, lostCount))

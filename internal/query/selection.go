@@ -27,6 +27,12 @@ func (selectionSizeError) Error() string {
 	return "select fewer, or use a batch query as Arrow or Parquet"
 }
 
+// namePage is the first MaxSelectedStreams matches of a filter.
+type namePage struct {
+	last    series.Stream
+	hasMore bool
+}
+
 // ResolveStreams returns the distinct streams of selection.Names and selection.ByID, which need not exist.
 func (e *Executor) ResolveStreams(ctx context.Context, selection Selection) ([]series.Stream, error) {
 	prefixes := security.GetCaller(ctx).Prefixes
@@ -150,6 +156,9 @@ func (e *Executor) findStreams(ctx context.Context, selection Selection, filters
 		if err != nil {
 			return nil, err
 		}
+		if selection.page != nil && matchCount > len(matches) {
+			*selection.page, matchCount = namePage{matches[len(matches)-1], true}, len(matches)
+		}
 		if totalCount := len(streams) + matchCount; totalCount > MaxSelectedStreams {
 			return nil, series.Errorf(series.CodeTooLarge, "%d streams match, limit is %d; %w", totalCount, MaxSelectedStreams, selectionSizeError(totalCount))
 		}
@@ -177,14 +186,12 @@ func listTagConditions(filter series.StreamFilter) (conditions []string) {
 }
 
 // VisitSelection calls visit with selection. If that fails because too many streams match, it divides
-// the ranges among several calls instead. Each call releases its memory, so the number of streams has no limit.
+// the ranges, and then their names, among several calls instead. Each call releases its memory, so the number of streams has no limit.
 func (e *Executor) VisitSelection(selection Selection, visit func(Selection) error) error {
-	restoreMemory := e.markMemory()
-	err := visit(selection)
-	restoreMemory()
+	err := e.visitPart(selection, visit)
 	span := *cmp.Or(selection.Ranges, &source.RangeSpan{End: e.Reader.RangeCount()})
 	matchCount, isTooLarge := errors.AsType[selectionSizeError](err)
-	if !isTooLarge || span.End-span.Start < 2 {
+	if !isTooLarge {
 		return err
 	}
 	e.expectLateWarnings()
@@ -192,11 +199,26 @@ func (e *Executor) VisitSelection(selection Selection, visit func(Selection) err
 	for index := range partCount {
 		length := span.End - span.Start
 		selection.Ranges = &source.RangeSpan{Start: span.Start + length*index/partCount, End: span.Start + length*(index+1)/partCount}
-		if err := e.VisitSelection(selection, visit); err != nil {
+		if err := e.visitPages(selection, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (e *Executor) visitPart(selection Selection, visit func(Selection) error) error {
+	defer e.markMemory()()
+	return visit(selection)
+}
+
+// visitPages visits a span of ranges. It usually has one page, but a placement key can fill a range with any number of streams.
+func (e *Executor) visitPages(selection Selection, visit func(Selection) error) error {
+	for filter := *selection.Filter; ; filter.After = selection.page.last {
+		selection.Filter, selection.page = new(filter), new(namePage)
+		if err := e.visitPart(selection, visit); err != nil || !selection.page.hasMore {
+			return err
+		}
+	}
 }
 
 // sortByRange returns the indexes of streams in the order in which they are stored.

@@ -96,7 +96,7 @@ func listReadProbes() map[string]probe {
 		"GET /v1/deletions":        newHTTPProbe("GET /v1/deletions", "GET /v1/deletions?id="+otherDeleted.ID.String(), "GET /v1/deletions?prefix=grid/sub8"),
 		"GET /v1/snapshots":        withoutTimes(newHTTPProbe("GET /v1/snapshots", "GET /v1/snapshots?measure=true")),
 		"GET /v1/snapshots/{name}": withoutTimes(newHTTPProbe("GET /v1/snapshots/current", "GET /v1/snapshots/sub8-fault")),
-		"POST /v1/scans":           newHTTPProbe("POST /v1/scans?contains=pmu&snapshot=current", "POST /v1/scans?snapshot=current&id="+otherStreams[0].ID.String()),
+		"POST /v1/scans":           withoutTimes(newHTTPProbe("POST /v1/scans?contains=pmu&snapshot=current", "POST /v1/scans?snapshot=current&id="+otherStreams[0].ID.String())),
 		pbconnect.QueryServiceQueryProcedure: func(ctx context.Context, s *session) string {
 			return formatResults(s.RawMany(ctx, allIDs, series.AllTime)) + formatResults(s.Describe(ctx, allIDs)) + formatResults(s.Latest(ctx, allIDs)) +
 				formatResults(s.Conflicts(ctx, allIDs, series.AllTime)) + formatResults(s.Changes(ctx, allIDs, series.AllTime, "origin")) +
@@ -131,9 +131,10 @@ func listReadProbes() map[string]probe {
 	return probes
 }
 
+// withoutTimes removes the creation times and the IDs of snapshots, which differ each time that one is created again.
 func withoutTimes(inner probe) probe {
 	return func(ctx context.Context, s *session) string {
-		return regexp.MustCompile(`"created":\d+`).ReplaceAllString(inner(ctx, s), "")
+		return regexp.MustCompile(`"created":\d+|snapshot_id=[0-9a-f]{16}`).ReplaceAllString(inner(ctx, s), "")
 	}
 }
 

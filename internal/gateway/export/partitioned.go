@@ -36,6 +36,8 @@ type exportManifest struct {
 	// Parameters are those of the command, as a URL encodes them.
 	Parameters string `json:"parameters"`
 	Scan       Scan   `json:"scan"`
+	// SnapshotID is that of Scan.Snapshot, whose name can be reused.
+	SnapshotID string `json:"snapshot_id,omitzero"`
 }
 
 // ExportProgress counts the partitions of an export.
@@ -63,7 +65,7 @@ func (r *Request) ExportPartitions(ctx context.Context, directory string, report
 	reportProgress(progress)
 	var mutex sync.Mutex
 	err = task.System.ForEach(ctx, len(missingIndexes), maxConcurrentPartitions, func(ctx context.Context, position int) error {
-		warnings, err := r.exportPartition(ctx, manifest.Scan.Partitions[missingIndexes[position]], getPath(missingIndexes[position]))
+		warnings, err := r.exportPartition(ctx, manifest.Scan.Partitions[missingIndexes[position]], manifest.SnapshotID, getPath(missingIndexes[position]))
 		if err != nil {
 			return err
 		}
@@ -82,11 +84,14 @@ func (r *Request) ExportPartitions(ctx context.Context, directory string, report
 	return os.WriteFile(filepath.Join(directory, completionMarkerName), nil, 0o666)
 }
 
-func (r *Request) exportPartition(ctx context.Context, partition ScanPartition, path string) (warnings []series.Warning, _ error) {
+func (r *Request) exportPartition(ctx context.Context, partition ScanPartition, snapshotID, path string) (warnings []series.Warning, _ error) {
 	_, encoded, _ := strings.Cut(partition.Path, "?")
 	parameters, err := url.ParseQuery(encoded)
 	if err != nil {
 		return nil, err
+	}
+	if snapshotID != "" {
+		parameters.Set("snapshot_id", snapshotID)
 	}
 	err = Kinds["batch/raw"].RunToFile(ctx, Request{
 		Client: r.Client, Parameters: parameters, Format: r.Format, Output: io.Discard, IsCommand: true,
@@ -111,6 +116,9 @@ func (r *Request) openManifest(ctx context.Context, directory string) (manifest 
 		if manifest.Parameters != r.Parameters.Encode() {
 			return manifest, invalidf("%s has an export with other parameters (%.200s); choose another directory", directory, manifest.Parameters)
 		}
+		if err := r.checkResumedSnapshot(ctx, manifest); err != nil {
+			return manifest, series.AsError(err).WithPrefix("resume the export in %s", directory)
+		}
 		return manifest, removePartialFiles(pointsDirectory)
 	}
 	if entries, _ := os.ReadDir(pointsDirectory); len(entries) > 0 {
@@ -123,6 +131,9 @@ func (r *Request) openManifest(ctx context.Context, directory string) (manifest 
 	manifest.Parameters = r.Parameters.Encode()
 	if manifest.Scan, err = r.planScan(ctx, plan, rowCount); err != nil {
 		return manifest, err
+	}
+	if manifest.Scan.Snapshot != "" {
+		manifest.SnapshotID = manifest.Scan.snapshotID.String()
 	}
 	if len(manifest.Scan.Partitions) == 0 {
 		return manifest, series.Errorf(series.CodeNotFound, "the selected streams have no point to export")
@@ -137,6 +148,21 @@ func (r *Request) openManifest(ctx context.Context, directory string) (manifest 
 		return manifest, err
 	}
 	return manifest, writeFile(manifestPath, func(output *bufio.Writer) error { return json.MarshalWrite(output, manifest, jsontext.Multiline(true)) })
+}
+
+// checkResumedSnapshot fails unless the snapshot of manifest, if it has one, is the one from which its files were written.
+func (r *Request) checkResumedSnapshot(ctx context.Context, manifest exportManifest) error {
+	if manifest.Scan.Snapshot == "" {
+		return nil
+	}
+	if manifest.SnapshotID == "" {
+		return invalidf("%s of release 0.5.0 lacks the ID of snapshot %q, which may have been replaced; choose another directory", manifestName, manifest.Scan.Snapshot)
+	}
+	snapshot, err := r.Client.GetSnapshot(ctx, manifest.Scan.Snapshot)
+	if err != nil {
+		return err
+	}
+	return checkSnapshotID(snapshot, manifest.SnapshotID)
 }
 
 // removePartialFiles removes what a killed export has left, which a reader of the directory would take for partitions.

@@ -69,8 +69,8 @@ var Kinds = map[string]Kind{
 	"raw":           {[]string{oneStream, interval, computation, resampling, "run count_flagged"}, nil, (*Request).writeRaw},
 	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, nil, (*Request).writeWindows},
 	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to run"}, nil, (*Request).writeJoin},
-	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run count_flagged ranges layout"}, dataFormats, (*Request).writeRawBatch},
-	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling, "ranges layout"}, dataFormats, (*Request).writeWindowsBatch},
+	"batch/raw":     {[]string{manyStreams, interval, computation, resampling, "run count_flagged ranges snapshot_id layout"}, dataFormats, (*Request).writeRawBatch},
+	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling, "ranges snapshot_id layout"}, dataFormats, (*Request).writeWindowsBatch},
 	"earliest":      {[]string{manyStreams, "exclude_status"}, dataFormats, (*Request).writeEarliest},
 	"latest":        {[]string{manyStreams, "exclude_status"}, dataFormats, (*Request).writeLatest},
 	"nearest":       {[]string{manyStreams, "time time_unit direction", "exclude_status"}, dataFormats, (*Request).writeNearest},
@@ -111,6 +111,11 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 		running.Client = view
 	}
 	executor := running.getExecutor()
+	if request.Parameters.Has("snapshot_id") {
+		if err := checkSnapshotID(executor.Reader.Snapshot, request.Parameters.Get("snapshot_id")); err != nil {
+			return err
+		}
+	}
 	if executor.WatchConflicts(); request.Format.Name == "parquet" {
 		if err := executor.ReserveMemory(ctx, parquetGroupBytes); err != nil {
 			return err

@@ -42,6 +42,8 @@ type Scan struct {
 	Expires     int64           `json:"expires,omitzero"`
 	StreamCount int             `json:"stream_count"`
 	Partitions  []ScanPartition `json:"partitions"`
+	// snapshotID is that of Snapshot.
+	snapshotID series.SnapshotID
 	// streams has the selected streams.
 	streams []series.Stream
 }
@@ -130,6 +132,7 @@ func (r *Request) planScan(ctx context.Context, plan *query.Plan, rowCount int) 
 		if executor.Reader.Snapshot, err = r.Client.GetSnapshot(ctx, scan.Snapshot); err != nil {
 			return scan, err
 		}
+		scan.snapshotID = executor.Reader.Snapshot.ID
 	}
 	executor.WatchExpiry()
 	partitions, err := executor.PlanPartitions(ctx, plan, rowCount)
@@ -182,6 +185,11 @@ func (r *Request) formatPartitionPath(plan *query.Plan, partition query.Partitio
 		"start": {strconv.FormatInt(partition.Interval.Start, 10)}, "end": {strconv.FormatInt(partition.Interval.End, 10)},
 		"time_unit": {"ns"}, "format": {r.Format.Name},
 	})
+	// The name of a scan's own snapshot is never reused. Only with format version 6 does every node accept the parameter.
+	reader := r.getExecutor().Reader
+	if reader.Snapshot.ID != 0 && !series.IsScanSnapshotName(reader.Snapshot.Name) && reader.GetFormerNames().GetFeatures()&formernames.CheckedNames != 0 {
+		parameters.Set("snapshot_id", reader.Snapshot.ID.String())
+	}
 	if plan.Selection.Filter != nil {
 		parameters.Set("ranges", fmt.Sprintf("%d-%d", partition.Ranges.Start, partition.Ranges.End-1))
 	} else {
@@ -198,4 +206,13 @@ func (r *Request) formatPartitionPath(plan *query.Plan, partition query.Partitio
 		return "/v1/batch/windows?" + parameters.Encode()
 	}
 	return "/v1/batch/raw?" + parameters.Encode()
+}
+
+// checkSnapshotID fails if snapshot has replaced the one of its name from which a scan or an export was planned.
+func checkSnapshotID(snapshot series.Snapshot, plannedID string) error {
+	if snapshot.ID.String() != plannedID {
+		return series.Errorf(series.CodeNotFound, "snapshot %q has the ID %s, and the plan has snapshot_id=%.32q, so its snapshot was deleted; "+
+			"create a new scan, or export to another directory", snapshot.Name, snapshot.ID, plannedID)
+	}
+	return nil
 }

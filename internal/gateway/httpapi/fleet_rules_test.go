@@ -3,8 +3,11 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -133,4 +137,119 @@ func testPhasorInBothFormsCountsOnce(t *testing.T, s *testServer) {
 		"aggregate?prefix=forms/&end=4": "0,1,10,10,10,10,0 1,1,5,5,5,5,0 2,1,5,5,5,5,0 3,1,10,10,10,10,0", "aggregate?prefix=forms/&width=10": "0,6,5,8.333,8.333,10,5",
 		"excursions?prefix=forms/&below=0.9&relative_to=median": "forms/V.magnitude,1,2,2,5,10,0.5",
 	})
+}
+
+// testStatusStreamsOfKeys queries one stream, and as many as are looked up by a listing.
+func testStatusStreamsOfKeys(t *testing.T, s *testServer) {
+	newChannel := func(name string, flagged, valid int) client.Run {
+		return newRun(name, nil, 2, func(index int) (int64, float64) { return int64(index), float64(newPulse(1, 2, flagged, valid)(index)) })
+	}
+	runs := []client.Run{newChannel("adopted::pmu1::Status", 0x8000, 0), newChannel("site/status", 0x8000, 0), newChannel("adopted::site/pmu2::status", 0x8000, 0)}
+	var expected []string
+	for index := range 70 {
+		runs = append(runs, newChannel(fmt.Sprintf("adopted::pmu1::F%02d", index), 0, 60), newChannel(fmt.Sprintf("site/pmu1::F%02d", index), 0, 60))
+		expected = append(expected, fmt.Sprintf("adopted::pmu1::F%02d,0,1,60,60,60,0,0", index))
+	}
+	s.writeRuns(t, append(runs, newChannel("adopted::site/pmu2::F", 0, 60))...)
+	s.expectRows(t, map[string]string{
+		"windows?width=10&stream=adopted::site/pmu2::F": "0,1,60,60,60,0,0", "batch/windows?width=10&prefix=adopted::pmu1::F": strings.Join(expected, " "),
+	})
+	for _, prefix := range []string{"site/pmu1::F00", "site/pmu1::"} {
+		assert.Contains(t, s.fetchWarningHeader(t, "batch/windows?width=10&prefix="+prefix), "site/status flags samples")
+		s.expectRefusals(t, map[string]string{"excursions?below=1&prefix=" + prefix: "set its tag status_stream"})
+	}
+	_, err := s.client.Windows(t.Context(), series.IDFromName("site/pmu1::F00"), series.AllTime, time.Second)
+	assert.ErrorContains(t, err, "set its tag status_stream")
+}
+
+// testUnevenScans has a stream with one frame from a reset clock, and one with a record on each day.
+func testUnevenScans(t *testing.T, s *testServer) {
+	const pointCount, partitionRows, start = 64_000, 500, int64(1_700_000_000e9)
+	s.writeRuns(t, newRun("uneven/reset", nil, pointCount, func(index int) (int64, float64) { return start*int64(min(index, 1)) + int64(index)*1e7, 1 }),
+		newRun("uneven/records", nil, pointCount, func(index int) (int64, float64) {
+			return start + int64(index/4000)*int64(24*time.Hour) + int64(index%4000)*1e7, 1
+		}))
+	for _, name := range []string{"uneven/reset", "uneven/records"} {
+		scan, rowCount := s.createScan(t, fmt.Sprintf("stream=%s&partition_rows=%d", name, partitionRows)), 0
+		for _, partition := range scan.Partitions {
+			rows := decodeArrowRows(t, s.requireStatus(t, "GET "+partition.Path, "", http.StatusOK))
+			require.LessOrEqual(t, len(rows), 2*partitionRows, name)
+			rowCount += len(rows)
+		}
+		assert.Equal(t, pointCount, rowCount, name)
+	}
+}
+
+func testScanOfAReplacedSnapshot(t *testing.T, s *testServer) {
+	s.writeStream(t, "replaced/V", "", "1", "1")
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"replaced"}`, http.StatusOK)
+	request := "GET " + s.createScan(t, "prefix=replaced/&snapshot=replaced").Partitions[0].Path
+	s.requireStatus(t, request, "", http.StatusOK)
+	require.NoError(t, s.client.DeleteSnapshot(t.Context(), "replaced"))
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"replaced"}`, http.StatusOK)
+	assert.Contains(t, s.requireStatus(t, request, "", http.StatusNotFound), "its snapshot was deleted")
+}
+
+// testLargeAggregates has more inputs than a join, and enough resampled streams for slices of time.
+func testLargeAggregates(t *testing.T, s *testServer) {
+	const phasorCount, streamCount, frameCount = query.MaxJoinedStreams/2 + 1, 70, 100
+	var runs []client.Run
+	for index := range phasorCount {
+		for part, value := range map[string]float64{"real": 3, "imaginary": 4} {
+			runs = append(runs, newRun(fmt.Sprintf("parts::%d.%s", index, part), nil, 1, func(int) (int64, float64) { return 1, value }))
+		}
+	}
+	for index := range streamCount {
+		runs = append(runs, newRun(fmt.Sprint("stopping::", index), nil, max(min(index, 1)*frameCount, 2), func(frame int) (int64, float64) { return int64(frame) * 1e6, 60 }))
+	}
+	s.writeRuns(t, runs...)
+	s.expectRows(t, map[string]string{"aggregate?prefix=parts::": fmt.Sprintf("1,%d,5,5,5,5,0", phasorCount)})
+	rows := s.fetchSortedRows(t, "aggregate?prefix=stopping::&rate=1000")
+	require.Len(t, rows, frameCount)
+	assert.Subset(t, rows, []string{"0,70,60,60,60,60,0", "99000000,69,60,60,60,60,0"})
+}
+
+// expiringContext ends when its method Done has been called remainingCount times.
+type expiringContext struct {
+	context.Context
+	cancel         context.CancelFunc
+	remainingCount *atomic.Int64
+}
+
+func (c expiringContext) Done() <-chan struct{} {
+	if c.remainingCount.Add(-1) < 0 {
+		c.cancel()
+	}
+	return c.Context.Done()
+}
+
+// testErrorsOfContexts cancels each query at each point at which it uses its context.
+func testErrorsOfContexts(t *testing.T, s *testServer) {
+	s.writeSignal(t, "canceled/V", "", 100, newPulse(10, 20, 10, 100))
+	s.writeSignal(t, "canceled/status", "", 100, newPulse(12, 14, 0x8000, 0))
+	ids, interval := []series.StreamID{series.IDFromName("canceled/V")}, series.Interval{End: 100}
+	for name, call := range map[string]func(context.Context) error{
+		"FindEvents": func(ctx context.Context) error {
+			_, _, err := s.client.FindEvents(ctx, ids, interval, series.EventSearch{Threshold: series.Threshold{Value: 0.5, Below: true}, Base: series.BaseMedian})
+			return err
+		},
+		"CheckQuality": func(ctx context.Context) error {
+			_, _, err := s.client.CheckQuality(ctx, ids, interval, series.QualityCheck{Rate: 1e9})
+			return err
+		},
+		"Completeness": func(ctx context.Context) error {
+			_, err := s.client.Completeness(ctx, ids, interval, 1e9, 0)
+			return err
+		},
+	} {
+		for count := range int64(100) {
+			ctx := expiringContext{remainingCount: new(atomic.Int64)}
+			ctx.Context, ctx.cancel = context.WithCancel(t.Context())
+			ctx.remainingCount.Store(count)
+			if err := call(ctx); err != nil {
+				require.ErrorAs(t, err, new(*series.Error), name)
+			}
+			ctx.cancel()
+		}
+	}
 }

@@ -151,6 +151,7 @@ paths:
         - $ref: '#/components/parameters/run'
         - $ref: '#/components/parameters/count_flagged'
         - $ref: '#/components/parameters/ranges'
+        - $ref: '#/components/parameters/snapshot_id'
         - $ref: '#/components/parameters/layout'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
@@ -188,6 +189,7 @@ paths:
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/ranges'
+        - $ref: '#/components/parameters/snapshot_id'
         - $ref: '#/components/parameters/layout'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
@@ -1093,6 +1095,11 @@ components:
       in: query
       schema: {type: string}
       description: FIRST-LAST keeps only the selected streams in those hash ranges. The partitions of a scan use it.
+    snapshot_id:
+      name: snapshot_id
+      in: query
+      schema: {type: string}
+      description: The query fails unless its snapshot has this ID. The partitions of a scan use it, because a name can be reused.
     layout:
       name: layout
       in: query

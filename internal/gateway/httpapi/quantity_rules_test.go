@@ -22,6 +22,8 @@ func TestQuantityRules(t *testing.T) {
 		"AngleWithoutUnit": testAngleWithoutUnit, "CompletenessAtUnalignedBounds": testCompletenessAtUnalignedBounds,
 		"CombinedFactors": testCombinedFactors, "MedianOfRecords": testMedianOfRecords, "AmbiguousBaseInAFleet": testAmbiguousBaseInAFleet,
 		"ValuesAtTheThreshold": testValuesAtTheThreshold, "SwitchedOffLines": testSwitchedOffLines, "SignedStatusWords": testSignedStatusWords,
+		"StatusStreamsOfKeys": testStatusStreamsOfKeys, "UnevenScans": testUnevenScans, "ScanOfAReplacedSnapshot": testScanOfAReplacedSnapshot,
+		"LargeAggregates": testLargeAggregates, "ErrorsOfContexts": testErrorsOfContexts,
 		"UnitsOfAggregates": testUnitsOfAggregates, "PhasorInBothFormsCountsOnce": testPhasorInBothFormsCountsOnce,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })

@@ -47,11 +47,26 @@ func mayHaveQuotient(name string) bool {
 	return false
 }
 
+// ListKeyPrefixes returns the prefixes of name that end in a series.KeySeparator within name[start:end], longest first.
+// Each can be a device, as in "pmu1::VA". An import under a placement key makes that "north::pmu1::VA".
+func ListKeyPrefixes(name string, start, end int) (prefixes []string) {
+	for len(prefixes) < maxParentLevels {
+		index := strings.Index(name[start:end], series.KeySeparator)
+		if index < 0 {
+			break
+		}
+		start += index + len(series.KeySeparator)
+		prefixes = append(prefixes, name[:start])
+	}
+	slices.Reverse(prefixes)
+	return prefixes
+}
+
 // GetFirstCandidate returns the first result of ListCandidates, as its prefix and its last part.
 func GetFirstCandidate(name, unit string) (prefix, lastPart string) {
 	prefix = findDevicePrefix(name, unit)
-	if index := strings.Index(name, series.KeySeparator); index >= len(prefix) {
-		prefix = name[:index+len(series.KeySeparator)]
+	if prefixes := ListKeyPrefixes(name, len(prefix), len(name)); len(prefixes) > 0 {
+		prefix = prefixes[0]
 	}
 	return prefix, lastParts[0]
 }
@@ -59,39 +74,44 @@ func GetFirstCandidate(name, unit string) (prefix, lastPart string) {
 // ListCandidates returns the possible names of the status stream beside the stream called name, in the order of preference.
 func ListCandidates(name, unit string) []string {
 	prefix := findDevicePrefix(name, unit)
-	if key, _, hasKey := strings.Cut(name, series.KeySeparator); hasKey && len(key) >= len(prefix) { // The key is the device, as in "pmu1::VA".
-		return append(listNames(key+series.KeySeparator), listNames(prefix)...)
-	}
-	return listNames(prefix)
+	return listNames(append(ListKeyPrefixes(name, len(prefix), len(name)), prefix)...)
 }
 
 // ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.
 // After nearParentLevels come those below name, where the import of a table with keys stores its column of statuses.
 func ListParentCandidates(name, unit string) (names []string) {
-	prefix, keyLength := findDevicePrefix(name, unit), strings.Index(name, series.KeySeparator)
+	prefix := findDevicePrefix(name, unit)
 	for level := 0; level < maxParentLevels && prefix != ""; level++ {
-		hadKey := keyLength >= 0 && keyLength < len(prefix)
+		end := len(prefix)
 		prefix = findDevicePrefix(strings.TrimSuffix(prefix, "/"), "")
-		if hadKey && keyLength >= len(prefix) { // The key can be the device, as in "pmu1::V A/B".
-			names = append(names, listNames(name[:keyLength]+series.KeySeparator)...)
-		}
-		names = append(names, listNames(prefix)...)
+		names = append(names, listNames(append(ListKeyPrefixes(name, len(prefix), end), prefix)...)...)
 	}
 	childNames := listNames(name + "/")
 	return slices.Insert(names, min(len(names), nearParentLevels*len(childNames)), childNames...)
 }
 
-// IsCandidate reports whether ListCandidates or ListParentCandidates can return name.
-func IsCandidate(name string) bool {
-	lastPart := name[strings.LastIndexByte(name, '/')+1:]
-	_, keyedPart, _ := strings.Cut(name, series.KeySeparator)
-	return slices.Contains(lastParts, lastPart) || slices.Contains(lastParts, keyedPart)
+// ListCandidatesBesideKey returns the names beside a placement key with a slash, such as "site/status" for "site/pmu1". Other keys have none.
+func ListCandidatesBesideKey(key string) []string {
+	if prefix := findDevicePrefix(key, ""); prefix != "" {
+		return listNames(prefix)
+	}
+	return nil
 }
 
-func listNames(prefix string) []string {
-	names := make([]string, len(lastParts))
-	for index, part := range lastParts {
-		names[index] = prefix + part
+// IsCandidate reports whether a function of this package can return name as a candidate.
+func IsCandidate(name string) bool {
+	return slices.ContainsFunc(lastParts, func(lastPart string) bool {
+		prefix, hasSuffix := strings.CutSuffix(name, lastPart)
+		return hasSuffix && (prefix == "" || strings.HasSuffix(prefix, "/") || strings.HasSuffix(prefix, series.KeySeparator))
+	})
+}
+
+func listNames(prefixes ...string) []string {
+	names := make([]string, 0, len(prefixes)*len(lastParts))
+	for _, prefix := range prefixes {
+		for _, part := range lastParts {
+			names = append(names, prefix+part)
+		}
 	}
 	return names
 }

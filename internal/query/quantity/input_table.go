@@ -135,16 +135,29 @@ func (q *Quantity) HasSeveralStreams() bool {
 }
 
 // ListWarnings reports the points that the last complete scan of q could not use.
-func (q *Quantity) ListWarnings() (warnings []series.Warning) {
-	if q.unfilteredCount > 0 {
+func (q *Quantity) ListWarnings() []series.Warning {
+	return Omissions{q.unpairedCount, q.unfilteredCount}.ListWarnings(q.Stream.Name)
+}
+
+// Omissions counts the rows that scans of one quantity have omitted.
+type Omissions struct{ unpairedCount, unfilteredCount uint64 }
+
+// Add adds the counts of the last complete scan of q.
+func (o *Omissions) Add(q *Quantity) {
+	o.unpairedCount, o.unfilteredCount = o.unpairedCount+q.unpairedCount, o.unfilteredCount+q.unfilteredCount
+}
+
+// ListWarnings describes o for the quantity called name.
+func (o Omissions) ListWarnings(name string) (warnings []series.Warning) {
+	if o.unfilteredCount > 0 {
 		message := fmt.Sprintf("%.64q omits %d rows, because interpolation=lowpass needs regular samples, at least as fast as rate, for %d periods on each side; "+
-			"interpolation=mean does not", q.Stream.Name, q.unfilteredCount, filterRadius)
-		warnings = append(warnings, series.Warning{Code: series.WarningLostFrames, Name: q.Stream.Name, Count: q.unfilteredCount, Message: message})
+			"interpolation=mean does not", name, o.unfilteredCount, filterRadius)
+		warnings = append(warnings, series.Warning{Code: series.WarningLostFrames, Name: name, Count: o.unfilteredCount, Message: message})
 	}
-	if q.unpairedCount > 0 {
+	if o.unpairedCount > 0 {
 		message := fmt.Sprintf("%.64q omits %d times at which only some of its streams have a point; "+
-			"if their timestamps differ, pass a larger tolerance", q.Stream.Name, q.unpairedCount)
-		warnings = append(warnings, series.Warning{Code: series.WarningUnpairedPoints, Name: q.Stream.Name, Count: q.unpairedCount, Message: message})
+			"if their timestamps differ, pass a larger tolerance", name, o.unpairedCount)
+		warnings = append(warnings, series.Warning{Code: series.WarningUnpairedPoints, Name: name, Count: o.unpairedCount, Message: message})
 	}
 	return warnings
 }

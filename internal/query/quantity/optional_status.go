@@ -206,7 +206,7 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 			prefix, _ = path.Split(strings.TrimSuffix(prefix, "/"))
 		}
 	}
-	var neighbors []series.StreamID // If all inputs have keys, only their ranges can have their status streams.
+	var neighbors []series.StreamID // If all inputs have keys, only their ranges and listNamesBesideKey can have their status streams.
 	if catalog.MayHaveOwnStatusStreams() || slices.ContainsFunc(inputs, func(i *input) bool { return measureKey(i.stream) == 0 }) {
 		above := &input{stream: series.Named(prefix + "channel")}
 		if err := assignStatusStreams(ctx, catalog, []*input{above}, refuseDuplicate); err != nil || above.hasStatus() || above.parentStatus.Name != "" {
@@ -233,15 +233,25 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool {
-		key, _, _ := strings.Cut(i.stream.Name, series.KeySeparator)
-		for name := i.stream.BaseName(); len(hasStatusBelow) > 0 && name != ""; name = name[:max(strings.LastIndex(name, "/"), 0)] {
-			if hasStatusBelow[name] || hasStatusBelow[key] {
-				return false
-			}
+	besideKeys, err := findRelatedStreams(ctx, catalog, inputs, listNamesBesideKey, refuseDuplicate)
+	if err != nil {
+		return nil, err
+	}
+	var selected []*input
+	for index, candidate := range inputs {
+		name := candidate.stream.BaseName()
+		isNear := hasStatusTag(candidate.stream) || besideKeys[index].Name != "" ||
+			slices.ContainsFunc(statusname.ListKeyPrefixes(name, 0, len(name)), func(prefix string) bool {
+				return hasStatusBelow[strings.TrimSuffix(prefix, series.KeySeparator)]
+			})
+		for ; !isNear && len(hasStatusBelow) > 0 && name != ""; name = name[:max(strings.LastIndex(name, "/"), 0)] {
+			isNear = hasStatusBelow[name]
 		}
-		return !hasStatusTag(i.stream)
-	}), nil
+		if isNear {
+			selected = append(selected, candidate)
+		}
+	}
+	return selected, nil
 }
 
 // HasStatusStream reports whether the samples of an input of q can be excluded.

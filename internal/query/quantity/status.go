@@ -31,7 +31,13 @@ func listParentStatusNames(stream series.Stream) []string {
 	if hasStatusColumn(stream) {
 		return []string{getStatusColumnName(stream)}
 	}
-	return keepNamesOfKey(stream, statusname.ListParentCandidates(stream.BaseName(), stream.Tags["unit"]))
+	names := keepNamesOfKey(stream, statusname.ListParentCandidates(stream.BaseName(), stream.Tags["unit"]))
+	return append(names, listNamesBesideKey(stream)...)
+}
+
+// listNamesBesideKey returns the only possible status streams of a stream with a placement key that can be in other ranges.
+func listNamesBesideKey(stream series.Stream) []string {
+	return statusname.ListCandidatesBesideKey(strings.TrimSuffix(stream.Name[:measureKey(stream)], series.KeySeparator))
 }
 
 // keepNamesOfKey removes those of names that lack the placement key of stream, if it has one. The lookup then needs only its range.

@@ -14,9 +14,12 @@ func buildUnwrap(arguments []term) (term, error) {
 	return term{unit: operand.unit, isUnwrapped: true, unwrapper: angles, computeReals: mapKernel(operand.computeReals, angles.unwrapAngle)}, err
 }
 
+// HasState reports whether the values of q depend on the start of its scan.
+func (q *Quantity) HasState() bool { return len(q.unwrappers) > 0 }
+
 // subtractMarginTurns precedes a scan that starts with margin. Each call of unwrap() then has no added turn at the end of margin.
 func (r Reader) subtractMarginTurns(ctx context.Context, quantities []*Quantity, margin series.Interval) error {
-	quantities = slices.DeleteFunc(slices.Clone(quantities), func(q *Quantity) bool { return len(q.unwrappers) == 0 })
+	quantities = slices.DeleteFunc(slices.Clone(quantities), func(q *Quantity) bool { return !q.HasState() })
 	if len(quantities) == 0 {
 		return nil
 	}
