@@ -311,6 +311,39 @@ func TestUndoJoinsNoStreamsWithDifferentNames(t *testing.T) {
 	}
 }
 
+func TestUndoOfARepeatedDeletionJoinsNoStreams(t *testing.T) {
+	first, second := series.Stream{ID: ownID, Name: "a"}, series.Stream{ID: ownID, Name: "b"}
+	for _, isFlushed := range []bool{false, true} {
+		for _, hasSuccessor := range []bool{false, true} {
+			runWithNode(t, func(t *testing.T, f *fixture) {
+				p := f.connectNamingProducer(1)
+				deleteStream := func(deletionID int64) {
+					p.sendMutations(namedMutation{pb.Mutation_KIND_DELETE_STREAM, first, deletionID})
+					require.Nil(t, p.takeRefusal())
+					if isFlushed {
+						require.NoError(t, <-f.startFlush())
+					}
+				}
+				require.Empty(t, p.writeStream(first, 1))
+				deleteStream(1)
+				deleteStream(2)
+				require.NoError(t, f.undoDeletion(ownID, 1))
+				if hasSuccessor {
+					require.Empty(t, p.writeStream(second, 2))
+					requireCode(t, series.CodeInvalid, f.undoDeletion(ownID, 2))
+					require.Equal(t, storedStream{"b", []int64{2}}, f.readStoredStream(ownID))
+					return
+				}
+				deleteStream(3) // The owner now knows that the stream is absent.
+				require.NoError(t, f.undoDeletion(ownID, 3))
+				require.NoError(t, f.undoDeletion(ownID, 2))
+				require.Equal(t, series.CodeInvalid, p.writeStream(second, 2))
+				require.Equal(t, storedStream{"a", []int64{1}}, f.readStoredStream(ownID))
+			})
+		}
+	}
+}
+
 func TestOtherNameWaitsForAnUndo(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		inc, err := f.node.getIncarnation()

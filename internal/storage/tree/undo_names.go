@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -19,15 +20,21 @@ func (s *Store) ListRestoredStreams(ctx context.Context, root []byte, requested 
 	if err != nil {
 		return nil, err
 	}
-	indexes := map[series.StreamID]int{}
+	// undoneNames has an entry for each requested stream. Unless it is empty, the previous deletion had that name and is undone.
+	indexes, undoneNames := map[series.StreamID]int{}, map[series.StreamID]string{}
+	for key := range requested {
+		undoneNames[key.Stream] = ""
+	}
 	for recordIndex := range records {
 		record := &records[recordIndex]
 		id := record.Stream.ID
 		deletions := slices.DeleteFunc(slices.Clone(record.Deletions), func(logged treeformat.LoggedDeletion) bool { return !logged.DeletesStream })
-		isUndoing := func(logged treeformat.LoggedDeletion) bool {
-			return !logged.IsUndone && requested[DeletionKey{id, logged.ID}]
+		if _, isRequested := undoneNames[id]; len(deletions) == 0 || !isRequested {
+			continue
 		}
-		if _, isRestored := indexes[id]; len(deletions) == 0 || !isRestored && !slices.ContainsFunc(deletions, isUndoing) {
+		isOmitted := func(logged treeformat.LoggedDeletion) bool { return logged.IsUndone || requested[DeletionKey{id, logged.ID}] }
+		if _, isRestored := indexes[id]; !isRestored && !slices.ContainsFunc(deletions, isOmitted) {
+			undoneNames[id] = ""
 			continue
 		}
 		names, err := s.listDeletedNames(ctx, record, len(deletions))
@@ -35,12 +42,16 @@ func (s *Store) ListRestoredStreams(ctx context.Context, root []byte, requested 
 			return nil, err
 		}
 		for position, name := range names {
-			deleted := series.Stream{ID: id, Name: name}
+			// A repeated deletion found no stream, but it alone hides the one whose deletion is undone.
+			logged, deleted := deletions[position], series.Stream{ID: id, Name: cmp.Or(name, undoneNames[id])}
+			if undoneNames[id] = ""; logged.IsUndone {
+				undoneNames[id] = deleted.Name
+			}
 			switch index, isRestored := indexes[id]; {
-			case name == "":
+			case deleted.Name == "":
 			case isRestored && restored[index].BaseName() != deleted.BaseName():
 				return nil, ownids.NewReusedIDError(restored[index], deleted.BaseName())
-			case !isRestored && isUndoing(deletions[position]):
+			case !isRestored && !logged.IsUndone && isOmitted(logged):
 				indexes[id], restored = len(restored), append(restored, deleted)
 			}
 		}
