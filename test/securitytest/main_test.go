@@ -46,6 +46,7 @@ func TestTokens(t *testing.T) {
 	c := &securedCluster{Cluster: clustertest.Start(t, localcluster.Config{NodeCount: 2, Secure: true})}
 	c.admin = c.openSession(t, c.Credentials().AdminToken)
 	t.Run("Prefixes", c.testPrefixes)
+	t.Run("MisnamedDeletion", c.testMisnamedDeletion)
 	t.Run("Producers", c.testProducerReports)
 	t.Run("Collector", c.testCollector)
 	t.Run("Takeover", c.testTakeover)

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
@@ -74,10 +75,11 @@ func (a *api) checkPrefixes(ctx context.Context, streams []series.Stream) error 
 	}
 	stored, err := a.client.Describe(ctx, series.ListIDs(streams))
 	for index := 0; index < len(streams) && err == nil; index++ {
-		if stored[index] != nil {
-			streams[index].Name = stored[index].Name
+		var misnamed error
+		if stored[index] != nil { // The owner compares only the name that it receives.
+			misnamed, streams[index].Name = ownids.CheckName(streams[index], stored[index].BaseName()), stored[index].Name
 		}
-		err = security.RecordRefusal(ctx, prefixes.CheckChange(streams[index]))
+		err = cmp.Or(security.RecordRefusal(ctx, prefixes.CheckChange(streams[index])), misnamed)
 	}
 	return err
 }
