@@ -17,6 +17,9 @@ func ParseStreams(ctx context.Context, c *client.Client, parameters url.Values) 
 	if err != nil {
 		return nil, err
 	}
+	for index, stream := range selection.ByID {
+		selection.ByID[index].Name = stream.ID.String() // An owner takes any other spelling for a name.
+	}
 	return c.NewExecutor().ResolveCheckedStreams(ctx, selection)
 }
 

@@ -34,7 +34,7 @@ func TestNames(t *testing.T) {
 		"OwnID": testCanonicalNames, "SharedSuffix": testSharedSuffix, "Paging": testPagingOfOwnIDs, "PlacementKey": testPlacementKeys,
 		"TagComparisons": testTagComparisons, "ConcurrentSharedSuffix": testConcurrentSharedSuffix, "PipelinedSharedSuffix": testPipelinedSharedSuffix,
 		"LiteralIDs": testLiteralIDs, "ReusedID": testReusedID, "LateAttempt": testLateAttemptCreatesNoStream,
-		"LateTagUpdate": testLateTagUpdateChangesNoLaterStream,
+		"LateTagUpdate": testLateTagUpdateChangesNoLaterStream, "SpellingOfID": testDeletionAcceptsEachSpellingOfAnID,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -270,6 +270,18 @@ func testLateTagUpdateChangesNoLaterStream(t *testing.T, s *testServer) {
 	closingID := requestid.ListClosingIDs(s.client.RangeCount())[0].String()
 	require.Empty(t, s.listNames(t, "contains="+closingID))
 	require.NotContains(t, s.requireStatus(t, "GET /v1/deletions", "", http.StatusOK), closingID)
+}
+
+func testDeletionAcceptsEachSpellingOfAnID(t *testing.T, s *testServer) {
+	for _, name := range []string{"spelled/plain", "spelled/own@" + uuid.NewString()} {
+		id := series.IDFromName(name)
+		for _, text := range []string{strings.ToUpper(id.String()), strings.ReplaceAll(id.String(), "-", ""), id.URN()} {
+			s.writeStream(t, name, "", "1", "1")
+			s.requireStatus(t, "DELETE /v1/points?start=0&end=9&id="+text, "", http.StatusOK)
+			s.requireStatus(t, "DELETE /v1/streams?id="+text, "", http.StatusOK)
+			require.Empty(t, s.listNames(t, "prefix=spelled/"))
+		}
+	}
 }
 
 // testReusedID sends each former name on each route that changes a stream, through the node that has accepted it.
