@@ -34,6 +34,7 @@ func (r Reader) Join(ctx context.Context, ids []series.StreamID, interval series
 
 func (r Reader) join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration, prepare func(*joiner),
 ) iter.Seq2[series.Rows, error] {
+	reportRead(ctx, rawQuery, ids)
 	return func(yield func(series.Rows, error) bool) {
 		j, err := r.newJoiner(ids, interval, tolerance)
 		if err == nil {
