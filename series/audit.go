@@ -104,7 +104,7 @@ func (f AuditFilter) mayIncludeStream(entry AuditEntry) bool {
 	if entry.Action != AuditExport || (subject["stream_id"] != "" && subject["more_streams"] == "") {
 		return false
 	}
-	if subject["stream_id"] == "" && subject["stream"]+subject["id"] != "" { // Release 0.5.0 has recorded only the parameters.
+	if subject["more_streams"] == "" && subject["stream"]+subject["id"] != "" { // Release 0.5.0 has recorded only the parameters.
 		return strings.Contains(subject["id"], f.Stream.String()) || (f.StreamName != "" && strings.Contains(" "+subject["stream"]+" ", " "+f.StreamName+" "))
 	}
 	return f.StreamName == "" || strings.HasPrefix(f.StreamName, subject["prefix"])

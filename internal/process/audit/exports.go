@@ -29,9 +29,10 @@ const (
 	// Of its other reads, repeatedReadBurst are queued at once, and then one in each exportFlushInterval. The rest waits for a flush.
 	repeatedReadBurst   = 8
 	exportFlushInterval = time.Minute
-	// Above maxExportsPerActor different requests between two flushes, an actor's further ones share an entry.
+	// Once an actor has maxExportsPerActor delayed records, or maxStreamsPerActor IDs in them, its further requests share an entry.
 	maxExportsPerActor = 256
-	// These bound the IDs of one record, those of all records, and each generation of the known subjects.
+	maxStreamsPerActor = 1 << 15
+	// These bound the IDs of one record, those of all delayed records, and each generation of the known subjects.
 	maxRecordStreams  = 1 << 16
 	maxPendingStreams = 1 << 20
 	maxKnownSubjects  = 1 << 19
@@ -63,7 +64,7 @@ type exportRecord struct {
 }
 
 type actorState struct {
-	recordCount               int
+	recordCount, streamCount  int
 	firstReads, repeatedReads *rate.Limiter
 }
 
@@ -115,12 +116,12 @@ func (r *ExportRecorder) addExport(read export) (entryTime int64) {
 	actor := r.getActor(key.actor)
 	entryTime, areKnown := r.findSubjects(subjects)
 	mustWait := r.isStopping || (!areKnown && actor.firstReads.Allow())
-	isUrgent := mustWait || actor.repeatedReads.Allow()
-	if r.records[key] == nil && actor.recordCount >= maxExportsPerActor && (!isUrgent || !r.Log.hasRoomForExports()) {
+	isDelayed := (!mustWait && !actor.repeatedReads.Allow()) || !r.Log.hasRoomForExports()
+	if isDelayed && r.records[key] == nil && (actor.recordCount >= maxExportsPerActor || actor.streamCount >= maxStreamsPerActor) {
 		key.parameters, read.parameters = "", nil
 	}
-	record, isNew := r.updateRecord(key, read)
-	switch isQueued := isUrgent && r.queueRecord(key, record); {
+	record, isNew := r.updateRecord(key, read, isDelayed)
+	switch isQueued := !isDelayed && r.queueRecord(key, record); {
 	case isQueued && mustWait:
 		entryTime = r.Log.getLastTime()
 		for _, subject := range subjects {
@@ -149,7 +150,7 @@ func listSubjects(key exportKey, read export) (subjects []uint64) {
 	return subjects
 }
 
-// The following methods, up to flushAndRepeat, require the mutex.
+// The following methods, up to queueRecords, require the mutex.
 
 func (r *ExportRecorder) getActor(name string) *actorState {
 	if r.records == nil {
@@ -191,14 +192,15 @@ func (r *ExportRecorder) expireSubjects() {
 	r.previousSubjects, r.knownSubjects = r.knownSubjects, map[uint64]int64{}
 }
 
-func (r *ExportRecorder) updateRecord(key exportKey, read export) (record *exportRecord, isNew bool) {
+func (r *ExportRecorder) updateRecord(key exportKey, read export, isDelayed bool) (record *exportRecord, isNew bool) {
 	record = r.records[key]
+	actor := r.actors[key.actor]
 	if isNew = record == nil; isNew {
 		record = &exportRecord{entry: newEntry(read.caller, series.AuditExport), streams: map[series.StreamID]bool{}}
 		record.entry.Details = details{"request": read.request, "first_time": time.Now().UTC().Format(time.RFC3339Nano)}
 		maps.Copy(record.entry.Details, read.parameters)
 		r.records[key] = record
-		r.actors[key.actor].recordCount++
+		actor.recordCount++
 	}
 	if !read.isContinuation {
 		record.requestCount++
@@ -207,8 +209,9 @@ func (r *ExportRecorder) updateRecord(key exportKey, read export) (record *expor
 	for _, id := range read.ids {
 		switch {
 		case record.streams[id]:
-		case len(record.streams) < maxRecordStreams && r.streamCount < maxPendingStreams:
+		case len(record.streams) < maxRecordStreams && (!isDelayed || r.streamCount < maxPendingStreams):
 			record.streams[id] = true
+			actor.streamCount++
 			r.streamCount++
 		default:
 			record.hasMoreStreams = true
@@ -223,24 +226,34 @@ func (r *ExportRecorder) queueRecord(key exportKey, record *exportRecord) (isQue
 		return false
 	}
 	delete(r.records, key)
-	r.actors[key.actor].recordCount--
+	actor := r.actors[key.actor]
+	actor.recordCount, actor.streamCount = actor.recordCount-1, actor.streamCount-len(record.streams)
 	r.streamCount -= len(record.streams)
 	return true
 }
 
+// queueRecords queues the present records, unless the object store stalls. It leaves room in the queue for first reads.
 func (r *ExportRecorder) queueRecords() {
-	for key, record := range r.records {
-		if !r.queueRecord(key, record) {
+	r.mutex.Lock()
+	keys := slices.Collect(maps.Keys(r.records))
+	r.mutex.Unlock()
+	for _, key := range keys {
+		if r.Log.getQueueBytes() >= maxExportQueueBytes/2 && r.Log.waitUntilStored(context.Background()) != nil {
 			return
 		}
+		r.mutex.Lock()
+		if record := r.records[key]; record != nil {
+			r.queueRecord(key, record)
+		}
+		r.mutex.Unlock()
 	}
 }
 
 // flushAndRepeat queues the records, and schedules the next flush unless the recorder is idle.
 func (r *ExportRecorder) flushAndRepeat() {
+	r.queueRecords()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.queueRecords()
 	r.expireSubjects()
 	maps.DeleteFunc(r.actors, func(_ string, actor *actorState) bool {
 		return actor.recordCount == 0 && actor.firstReads.Tokens() >= firstReadBurst && actor.repeatedReads.Tokens() >= repeatedReadBurst
@@ -256,8 +269,8 @@ func (r *ExportRecorder) flushAndRepeat() {
 func (r *ExportRecorder) Stop() {
 	r.mutex.Lock()
 	r.isStopping = true
-	r.queueRecords()
 	r.mutex.Unlock()
+	r.queueRecords()
 	r.Log.Flush()
 }
 

@@ -167,6 +167,58 @@ func TestStreamFilterFindsEveryExportOfTheStream(t *testing.T) {
 	}
 }
 
+func (f *exportFixture) readFleet(actor string, ids []series.StreamID, start int) {
+	f.recordExport(f.t.Context(), export{caller: security.Caller{Actor: actor}, request: "/v1/nearest",
+		parameters: details{"prefix": "grid/", "time": strconv.Itoa(start)}, ids: ids})
+}
+
+func listFleetIDs(streamCount int) (ids []series.StreamID) {
+	for index := range streamCount {
+		ids = append(ids, series.IDFromName(fmt.Sprint("grid/", index)))
+	}
+	return ids
+}
+
+func TestFleetQueriesOfOneActorShareAnEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 1 + repeatedReadBurst + 10
+		f, ids := newExportFixture(t), listFleetIDs(maxStreamsPerActor)
+		for start := range requestCount {
+			f.readFleet("token:dashboard", ids, start)
+			time.Sleep(2 * storeLatency)
+		}
+		require.Equal(t, 2*len(ids), f.streamCount)
+		time.Sleep(exportFlushInterval)
+		require.Equal(t, requestCount, f.countStoredRequests("token:dashboard"))
+	})
+}
+
+func TestDelayedStreamsOfOtherActorsHideNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const actorCount = maxPendingStreams / maxRecordStreams
+		f, ids := newExportFixture(t), listFleetIDs(maxRecordStreams)
+		exhaustBursts := func(name string) {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			actor := f.getActor(name)
+			require.True(t, actor.firstReads.AllowN(time.Now(), firstReadBurst) && actor.repeatedReads.AllowN(time.Now(), repeatedReadBurst))
+		}
+		for index := range actorCount {
+			exhaustBursts(fmt.Sprint("token:dashboard", index))
+			f.readFleet(fmt.Sprint("token:dashboard", index), ids, 0)
+		}
+		exhaustBursts("token:job")
+		f.recordExport(t.Context(), export{caller: security.Caller{Actor: "token:job"}, request: "/v1/join",
+			parameters: details{"stream": "a truncated list"}, ids: []series.StreamID{series.IDFromName("secret")}})
+		f.readStream("token:analyst", "secret", 0)
+		require.Equal(t, series.IDFromName("secret").String(), f.listStored(series.AuditFilter{Actor: "token:analyst"})[0].Details["stream_id"])
+
+		time.Sleep(exportFlushInterval + time.Second)
+		require.Empty(t, f.records, "one flush queues all records")
+		require.Len(t, f.listStored(selectStream("secret")), 2, "the filter includes an entry that lacks its IDs")
+	})
+}
+
 func TestEveryActionIsAValidFilter(t *testing.T) {
 	action, _ := describeCall(&pb.ForgetCollectorRequest{}, nil)
 	require.NoError(t, series.AuditFilter{Action: action}.Validate())

@@ -144,10 +144,12 @@ func limitListedIDs(subject details, selected series.StreamID) details {
 	return subject
 }
 
-func (l *Log) hasRoomForExports() bool {
+func (l *Log) hasRoomForExports() bool { return l.getQueueBytes() < maxExportQueueBytes }
+
+func (l *Log) getQueueBytes() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.queueBytes < maxExportQueueBytes
+	return l.queueBytes
 }
 
 // getLastTime returns the time of the last queued entry.
