@@ -13,3 +13,4 @@ A warning was rejected, because noise cannot be told from a weak oscillation, so
 **Tests.** `TestDefaultDownsamplingDoesNotAlias`, `TestDefaultDownsamplingDoesNotAliasWithLostFrames`, `TestDefaultDownsamplingKeepsTheLevelsAroundAStep`, `TestResamplingEqualsTheReference`.
 
 **Cost.** Downsampled values change, and depend on the samples within 10 periods. `interpolation=mean` gives means.
+`BenchmarkResampleADay` took 3.8 s instead of 0.87 s, in one run each on a saturated host.

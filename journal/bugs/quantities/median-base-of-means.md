@@ -12,4 +12,6 @@ Status and digital words, whose zeros were sags from their flags, are left out w
 
 **Tests.** `TestQuantityRules/MedianOfRecords` and `AmbiguousBaseInAFleet`.
 
-**Cost.** A stream that can have an excursion has up to 524,288 points read, instead of about 32 leaves.
+**Cost.** A stream that can have an excursion has up to 524,288 points read, instead of about 32 leaves. On 3 cores, 64 streams with a sag in an hour at 120 frames/s took 2.0 to 2.1 s instead of 0.11 to 0.24 s, in three runs each.
+
+**Check.** In 27 searches of the LBNL voltages, the base and the number of matching points equal those of NumPy. Release 0.5.0 differed in all 27. For 4 million generated points, the sample gave 7,219.36 V, and NumPy 7,220.02 V.
