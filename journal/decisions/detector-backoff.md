@@ -54,6 +54,25 @@ With pauses of up to 1 s, the seeds 1 to 20 of `TestScenarioSaturationCausesFewS
 Before the [faster takeovers](site-loss-timeline.md#64-nodes) they had 6 to 13 too, with a mean of 9.8 against 10.0. One of the 20 exceeds the test's limit of 12 in each version.
 One further task for each seal, which only changed the order of the tasks, gave 7 to 14 and failed seed 1.
 
+## The start of a saturation
+
+With pauses of up to 1 s, 4 of 30 seeds exceeded the test's 12 seals. A takeover counts only once its node has returned, which took about 2 s, and 8 to 11 of the 12 nodes were sealed meanwhile.
+Once a single host owned all ranges, the shared lag also ended, and a second wave followed.
+
+| Design | Maximum | Seals with pauses of up to 1 s | 3 s | Worst stall with 3 s |
+| --- | --- | --- | --- | --- |
+| G | 4 s | 8 to 20 (24 seeds) | 43 to 56 (24) | 13.8 s |
+| H. At least 4 times the silences from which two hosts have recovered | 4 s | 2 to 12 (20) | 43 to 59 (24) | 13.8 s |
+| H | 3 s | Not run | 55 to 66 (16) | 12.6 s |
+| I. The maximum at once, if owners become silent at four separate times within a second | 3.5 s | 2 to 9 (24) | 43 to 59 (32) | 13.2 s |
+| I | 3 s | **1 to 8 (60)** | **49 to 60 (60)** | **13.0 s** |
+
+H failed because few silences end below the first step of 300 ms, so the evidence came too late. I is kept, with 3 s. The test's limits are 12 and 70 seals, and 15 s.
+The long stalls are ranges whose successors freeze before their replay, each for a whole backoff. Four of those exceeded 15 s with the former maximum. Five would still, which none of the 60 seeds had.
+
+I has two costs. Hosts that lose power at four separate times within a second count as a saturation, so the later ones can wait for up to 3 s. That case was not measured, and neither were real saturated hosts.
+With pauses of up to 3 s, the lower maximum causes about 15% more seals.
+
 ## Cost
 
 Fewer seals mean longer waits for the nodes that stay. With pauses of up to 3 s, G has less than half the seals of the budget, but its worst stall is 8.7 s instead of 2.4 s.

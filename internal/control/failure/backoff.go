@@ -12,7 +12,7 @@ const (
 	// After k takeovers on suspicion, the backoff is backoffUnit * (backoffFactor^k - 1), up to maxBackoff.
 	backoffUnit   = 100 * time.Millisecond
 	backoffFactor = 4
-	maxBackoff    = 4 * time.Second
+	maxBackoff    = 3 * time.Second
 	// It is at most maxBackoffPerLag times the lag that the owners of two hosts have recently reached.
 	maxBackoffPerLag = 8
 	// It ends once that lag is below minSharedLag.
@@ -21,6 +21,9 @@ const (
 	maxReturnTime = 4 * time.Second
 	// Suspicions within one sharedTakeoverTime have one cause, such as the loss of a rack.
 	sharedTakeoverTime = 100 * time.Millisecond
+	// Owners that become silent at minSeparateSilences separate times within silenceWindow are saturated, because faults are rarer.
+	minSeparateSilences = 4
+	silenceWindow       = time.Second
 )
 
 // backoff raises every tolerance while takeovers do not end the lags. On saturated hosts, each one would cause the next.
@@ -31,14 +34,19 @@ type backoff struct {
 	sharedLag time.Duration
 	// hostLags has the lags of the owners of each host. It outlives their seals, which would otherwise remove the evidence.
 	hostLags map[cluster.Location]*peakWindow[time.Duration]
+	// silenceTimes has the separate times within silenceWindow at which an owner became silent.
+	silenceTimes []time.Time
+	// isSaturated means that there were minSeparateSilences of them since recoveredState.
+	isSaturated bool
 	// recoveredState is the last state in which no two hosts had a long lag, or nil.
 	recoveredState *cluster.State
 }
 
 func (b *backoff) update(now time.Time, elapsed time.Duration, state *cluster.State, nodes []*node) {
 	b.recordLags(elapsed, nodes)
+	b.recordSilences(now, nodes)
 	if b.getSharedLag(func(cluster.Location) bool { return true }) == 0 {
-		b.recoveredState = state
+		b.recoveredState, b.isSaturated = state, false
 	}
 	// The lag of a host that has not returned from its seal may be a real fault, which must not delay the next takeover.
 	// The hosts of a silent rack have one fault too.
@@ -67,10 +75,26 @@ func findSilentRack(nodes []*node) cluster.Location {
 
 // getDuration returns the backoff after takeoverCount takeovers.
 func (b *backoff) getDuration(takeoverCount int) (duration time.Duration) {
+	if b.isSaturated {
+		return min(maxBackoff, maxBackoffPerLag*b.sharedLag)
+	}
 	for range takeoverCount {
 		duration = min(backoffFactor*duration+(backoffFactor-1)*backoffUnit, maxBackoff, maxBackoffPerLag*b.sharedLag)
 	}
 	return duration
+}
+
+// recordSilences notices a saturation before its first sealed nodes have returned, by which time most others would be sealed too.
+func (b *backoff) recordSilences(now time.Time, nodes []*node) {
+	b.silenceTimes = slices.DeleteFunc(b.silenceTimes, func(start time.Time) bool { return now.Sub(start).Abs() > silenceWindow })
+	for _, n := range nodes {
+		isNew := n.overdue >= maxSilence && !n.wasSilent && n.rangeCount > 0
+		if isNew && (len(b.silenceTimes) == 0 || now.Sub(b.silenceTimes[len(b.silenceTimes)-1]) >= maxSilence) {
+			b.silenceTimes = append(b.silenceTimes, now)
+		}
+		n.wasSilent = n.overdue >= maxSilence
+	}
+	b.isSaturated = b.isSaturated || len(b.silenceTimes) >= minSeparateSilences
 }
 
 func (b *backoff) recordLags(elapsed time.Duration, nodes []*node) {

@@ -85,6 +85,28 @@ func TestBackoff(t *testing.T) {
 	})
 }
 
+// One node after another becomes silent for 380 ms. The first takeover tolerates that, and its node has not returned.
+func TestSilencesAtSeparateTimesRaiseTheBackoffBeforeAnyNodeReturns(t *testing.T) {
+	for interval, isSaturated := range map[time.Duration]bool{0: false, 120 * ms: true, 450 * ms: false} {
+		f := newTestFleet(16)
+		f.State = f.State.Clone()
+		f.addQuarantine(16, time.Minute)
+		f.State.Journals[16].State = cluster.Sealed
+		sealed, _ := f.observeFor(3*interval+200*ms, func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
+			silence := elapsed - time.Duration(lag.Journal/2)*interval
+			if lag.Journal%2 == 1 && lag.Journal <= 7 && silence > 0 && silence < 380*ms {
+				lag.Current, lag.Overdue = int64(silence), int64(silence)
+			} else if lag.Journal == 9 || lag.Journal == 11 {
+				lag.Current = int64(minSharedLag)
+			}
+		})
+		require.Empty(t, sealed, "interval=%v", interval)
+		require.Equal(t, isSaturated, f.getBackoff() > time.Second, "interval=%v backoff=%v", interval, f.getBackoff())
+		f.observeFor(3*time.Second, delayUpTo(0, 0))
+		require.False(t, f.backoff.isSaturated, "the lags have ended")
+	}
+}
+
 func TestSilentRackWaitsForTheBackoffOnlyIfOtherHostsLag(t *testing.T) {
 	for otherLag, expected := range map[time.Duration]journalIDs{2 * ms: {1, 2, 3, 4}, minSharedLag: nil} {
 		f := newTestFleet(16)

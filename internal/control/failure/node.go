@@ -43,6 +43,8 @@ type node struct {
 	openedAt time.Time
 	// aliveTime is the time for which a majority of the replicas has received from the node without interruption.
 	aliveTime time.Duration
+	// wasSilent means that overdue was at least maxSilence at the last observation.
+	wasSilent bool
 	// hasExited means that the replicas reported its failure before their timeout.
 	hasExited bool
 
