@@ -50,11 +50,8 @@ var writerOptions = client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, 
 var openAPIDocument []byte
 
 type api struct {
-	client *client.Client
-	// Nodes share their capacity among producers, so large requests have their own.
-	writer, bulkWriter *client.Writer
-	// ownIDWriter has the requests whose owners may have to read stored names, so that no other waits behind those.
-	ownIDWriter    *client.Writer
+	client         *client.Client
+	writers        map[writerClass]*client.Writer
 	organizations  InfluxOrganizations
 	getClusterTime func() time.Time
 	requestWriters *semaphore.Weighted
@@ -69,7 +66,7 @@ type api struct {
 func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganizations, getClusterTime func() time.Time) {
 	a := &api{
 		client: c, organizations: organizations, getClusterTime: getClusterTime,
-		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions), ownIDWriter: c.NewWriter(writerOptions),
+		writers:        newWriters(func() *client.Writer { return c.NewWriter(writerOptions) }),
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory), subscriptionPool: budget.NewPool(task.System, subscriptionMemory),

@@ -80,16 +80,29 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 	return pointCount, err
 }
 
-// selectWriter keeps a request of few memoryBytes from queueing behind large ones.
-func (a *api) selectWriter(memoryBytes int64, runs []client.Run) *client.Writer {
-	switch {
-	case slices.ContainsFunc(runs, func(run client.Run) bool { return !ownids.IsDerived(run.Stream) }):
-		return a.ownIDWriter
-	case memoryBytes > writeMemory.SmallBytes:
-		return a.bulkWriter
-	default:
-		return a.writer
+// writerClass identifies the requests that share a Writer, in which one can queue behind another.
+type writerClass struct {
+	// Nodes share their capacity among producers, so large requests have their own.
+	isLarge bool
+	// The owners of such streams may have to read stored names.
+	hasOwnIDs bool
+}
+
+func newWriters(newWriter func() *client.Writer) map[writerClass]*client.Writer {
+	writers := map[writerClass]*client.Writer{}
+	for _, isLarge := range []bool{false, true} {
+		for _, hasOwnIDs := range []bool{false, true} {
+			writers[writerClass{isLarge, hasOwnIDs}] = newWriter()
+		}
 	}
+	return writers
+}
+
+func (a *api) selectWriter(memoryBytes int64, runs []client.Run) *client.Writer {
+	return a.writers[writerClass{
+		isLarge:   memoryBytes > writeMemory.SmallBytes,
+		hasOwnIDs: slices.ContainsFunc(runs, func(run client.Run) bool { return !ownids.IsDerived(run.Stream) }),
+	}]
 }
 
 // confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it

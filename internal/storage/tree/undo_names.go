@@ -32,7 +32,9 @@ func (s *Store) ListRestoredStreams(ctx context.Context, root []byte, requested 
 		if _, isRequested := undoneNames[id]; len(deletions) == 0 || !isRequested {
 			continue
 		}
-		isOmitted := func(logged treeformat.LoggedDeletion) bool { return logged.IsUndone || requested[DeletionKey{id, logged.ID}] }
+		isOmitted := func(logged treeformat.LoggedDeletion) bool {
+			return logged.IsUndone || requested[DeletionKey{id, logged.ID}]
+		}
 		if _, isRestored := indexes[id]; !isRestored && !slices.ContainsFunc(deletions, isOmitted) {
 			undoneNames[id] = ""
 			continue
