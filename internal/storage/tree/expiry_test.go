@@ -370,6 +370,30 @@ func TestRepairGivesUpOnlyTheDamagedRollups(t *testing.T) {
 	require.Equal(t, 1000-leaf.Count, actual)
 }
 
+func TestRepairOfDeferredWritesKeepsTheRollups(t *testing.T) {
+	r, id := newTestRange(t, tinyShape), testIDs[0]
+	r.writesIndex = true
+	r.write(id, makeRamp(0, 1000))
+	r.flush(Maintenance{})
+	r.expireAll(Cutoffs{PointsBefore: 800, StatisticsBefore: series.MinTime, Width: 10})
+	restore := r.damageCatalog()
+	r.write(id, series.Points{Times: []int64{900}, Values: []float64{1}})
+	r.flushDeferring()
+	restore()
+	r.damageBlob(r.parseRoot().Deferred)
+	r.repairDamage(treewalk.DamagedDeferredList)
+	r.flushDeferring()
+	require.NoError(t, RequireApplied(r.state.Root))
+
+	var count uint64
+	reader := r.openStream(id)
+	require.NoError(t, reader.WithRollups(reader.Expiry).Windows(t.Context(), series.Interval{End: 1000}, 10, func(window series.Window) error {
+		count += window.Count
+		return nil
+	}))
+	require.EqualValues(t, 800, count)
+}
+
 func TestEstimateSharesRequestsAmongStreams(t *testing.T) {
 	const streamCount, pointCount, expiredCount = maxEstimatedStreams + 1, 200, 120
 	shape := tinyShape

@@ -57,6 +57,10 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	if err != nil {
 		return err
 	}
+	rollupEnds, err := f.findRollupEnds(root)
+	if err != nil {
+		return err
+	}
 	var kept, lost []treeformat.DeferredBlob
 	marked := slices.Clone(stored)
 	lostPoints := markDroppedSpans(marked, update.isDamaged)
@@ -67,7 +71,11 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 		}
 		lost = append(lost, blob)
 		// The older points in its span may have been replaced or deleted, so a permanent deletion takes its position.
-		if spans := mergeSpans(blob.DroppedBefore, listChangedSpans(&blob)); len(spans) > 0 && blob.Stream != (series.StreamID{}) {
+		spans := mergeSpans(blob.DroppedBefore, listChangedSpans(&blob))
+		if end, hasRollups := rollupEnds[blob.Stream]; hasRollups { // No salvage has a copy of those.
+			spans = intervalset.Clip(spans, series.Interval{Start: end, End: series.EndOfTime})
+		}
+		if len(spans) > 0 && blob.Stream != (series.StreamID{}) {
 			kept = append(kept, f.writeDeferredBlob(update, blob.Stream, appendDeletions(nil, spans)))
 		}
 	}
@@ -77,6 +85,21 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	update.lostPoints = lostPoints
 	f.replaceDeferredList(root, stored, kept)
 	return f.describeLostBlobs(update, root, lost)
+}
+
+// findRollupEnds returns a time after all rollups of each stream that has any. A damaged catalog has none.
+func (f *flush) findRollupEnds(root *treeformat.RangeRoot) (map[series.StreamID]int64, error) {
+	streams, err := f.store.NewLoader(f.ctx).LoadCatalog(root)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return nil, err
+	}
+	ends := map[series.StreamID]int64{}
+	for index := range streams {
+		if expiry := streams[index].Expiry; expiry != nil && len(expiry.Rollups) > 0 {
+			ends[streams[index].ID] = expiry.PointsBefore
+		}
+	}
+	return ends, nil
 }
 
 // replaceListByPlaceholders gives each stream that has points or deleted points a damaged deferred blob for all time. Flushes can then

@@ -8,3 +8,4 @@
 - **Test:** `TestRepairExposesNoPointThatADroppedMutationHadReplacedOrDeleted`. Two tests expected the old values, and now expect their absence.
 - **Cost:** a repair gives up more: the older points within the span, and for a damaged list, all flushed points of the range. They are in the saved files.
 - **Limit:** a list that release 0.5.0 wrote has no span for deletions. The saved files can have replaced points, because only the damaged blob said which those are, so nothing imports them by itself.
+- **A bug of that fix,** which an independent model reviewer found by reading: the deletion also removed the rollups in its span, of which the salvage has no copy. It now omits the expired period of a stream with rollups, where a dropped mutation is therefore undone as before. `TestRepairOfDeferredWritesKeepsTheRollups` shows it.
