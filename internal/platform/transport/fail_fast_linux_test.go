@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -15,11 +16,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// dropIncomingPackets ignores the closed connection of a hedged dial, which is in no pool.
 func dropIncomingPackets(t *testing.T, conn net.Conn) {
-	require.NoError(t, findRawConn(conn).Control(func(descriptor uintptr) {
+	err := findRawConn(conn).Control(func(descriptor uintptr) {
 		program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
-	}))
+	})
+	if !errors.Is(err, net.ErrClosed) {
+		require.NoError(t, err)
+	}
 }
 
 // recordingListener sends each connection to accepted.

@@ -187,7 +187,10 @@ func TestFleetQueriesOfOneActorShareAnEntry(t *testing.T) {
 			f.readFleet("token:dashboard", ids, start)
 			time.Sleep(2 * storeLatency)
 		}
-		require.Equal(t, 2*len(ids), f.streamCount)
+		f.mutex.Lock()
+		pendingCount := f.streamCount
+		f.mutex.Unlock()
+		require.Equal(t, 2*len(ids), pendingCount)
 		time.Sleep(exportFlushInterval)
 		require.Equal(t, requestCount, f.countStoredRequests("token:dashboard"))
 	})
@@ -214,7 +217,10 @@ func TestDelayedStreamsOfOtherActorsHideNoRead(t *testing.T) {
 		require.Equal(t, series.IDFromName("secret").String(), f.listStored(series.AuditFilter{Actor: "token:analyst"})[0].Details["stream_id"])
 
 		time.Sleep(exportFlushInterval + time.Second)
-		require.Empty(t, f.records, "one flush queues all records")
+		f.mutex.Lock()
+		recordCount := len(f.records)
+		f.mutex.Unlock()
+		require.Zero(t, recordCount, "one flush queues all records")
 		require.Len(t, f.listStored(selectStream("secret")), 2, "the filter includes an entry that lacks its IDs")
 	})
 }
