@@ -646,8 +646,9 @@ type NodeStatus struct {
 	ConfigStoreBlocked bool `protobuf:"varint,12,opt,name=config_store_blocked,json=configStoreBlocked,proto3" json:"config_store_blocked,omitempty"`
 	IsGroupFixed       bool `protobuf:"varint,13,opt,name=is_group_fixed,json=isGroupFixed,proto3" json:"is_group_fixed,omitempty"` // The node's command line names its journal group.
 	// The mean rate of the last few seconds, in all ranges.
-	RecentPointsPerSecond *float64 `protobuf:"fixed64,20,opt,name=recent_points_per_second,json=recentPointsPerSecond,proto3,oneof" json:"recent_points_per_second,omitempty"`
-	WriteStallMs          int64    `protobuf:"varint,21,opt,name=write_stall_ms,json=writeStallMs,proto3" json:"write_stall_ms,omitempty"` // The time for which the journal has been unable to commit.
+	RecentPointsPerSecond  *float64 `protobuf:"fixed64,20,opt,name=recent_points_per_second,json=recentPointsPerSecond,proto3,oneof" json:"recent_points_per_second,omitempty"`
+	BacklogPointsPerSecond float64  `protobuf:"fixed64,83,opt,name=backlog_points_per_second,json=backlogPointsPerSecond,proto3" json:"backlog_points_per_second,omitempty"` // The part of that from live producers that are at least 1 s behind.
+	WriteStallMs           int64    `protobuf:"varint,21,opt,name=write_stall_ms,json=writeStallMs,proto3" json:"write_stall_ms,omitempty"`                                  // The time for which the journal has been unable to commit.
 	// The cause, if the node has refused writes for lack of space and accepted none in the last few seconds.
 	WriteRefusal string `protobuf:"bytes,22,opt,name=write_refusal,json=writeRefusal,proto3" json:"write_refusal,omitempty"`
 	// Each error is empty unless the operation keeps failing.
@@ -813,6 +814,13 @@ func (x *NodeStatus) GetIsGroupFixed() bool {
 func (x *NodeStatus) GetRecentPointsPerSecond() float64 {
 	if x != nil && x.RecentPointsPerSecond != nil {
 		return *x.RecentPointsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBacklogPointsPerSecond() float64 {
+	if x != nil {
+		return x.BacklogPointsPerSecond
 	}
 	return 0
 }
@@ -1435,7 +1443,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +
-	"\x05_role\"\x90\x10\n" +
+	"\x05_role\"\xcb\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1454,7 +1462,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\x120\n" +
 	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\x12$\n" +
 	"\x0eis_group_fixed\x18\r \x01(\bR\fisGroupFixed\x12<\n" +
-	"\x18recent_points_per_second\x18\x14 \x01(\x01H\x00R\x15recentPointsPerSecond\x88\x01\x01\x12$\n" +
+	"\x18recent_points_per_second\x18\x14 \x01(\x01H\x00R\x15recentPointsPerSecond\x88\x01\x01\x129\n" +
+	"\x19backlog_points_per_second\x18S \x01(\x01R\x16backlogPointsPerSecond\x12$\n" +
 	"\x0ewrite_stall_ms\x18\x15 \x01(\x03R\fwriteStallMs\x12#\n" +
 	"\rwrite_refusal\x18\x16 \x01(\tR\fwriteRefusal\x12,\n" +
 	"\x12config_store_error\x18\x17 \x01(\tR\x10configStoreError\x12,\n" +

@@ -17,9 +17,11 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/bench/host"
 	"github.com/phasordb/phasordb/test/bench/load"
+	"github.com/phasordb/phasordb/test/bench/probe"
 	"github.com/phasordb/phasordb/test/bench/workload"
 	"github.com/phasordb/phasordb/test/clustertest"
 	"github.com/phasordb/phasordb/test/faultplan"
@@ -217,6 +219,17 @@ func TestShardsDriveEveryShapeOnAnExistingCluster(t *testing.T) {
 	if actual := streamCounts[0] + streamCounts[1]; actual != 25 {
 		t.Errorf("the shards drove %d streams, expected 25", actual)
 	}
+}
+
+func TestProberStartsWhileANodeLosesItsRanges(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 2})
+	c, dialer := cluster.ConnectClient(t.Context()), transport.NewDialer(nil, "")
+	defer dialer.Close()
+	require.NoError(t, cluster.Pause(c.Owners()[0].Node))
+	prober, err := probe.Start(t.Context(), c, dialer, "p")
+	require.NoError(t, err)
+	prober.Stop()
+	require.Len(t, c.Owners(), 1)
 }
 
 // The cluster is correct here. Another producer changes its data after the load has written it.

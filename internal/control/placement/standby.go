@@ -36,7 +36,8 @@ const (
 // Invariant: at most one site is the standby, and none while another site is lost or recovering. A cluster is sized
 // for the loss of one site, so the preferred nodes never carry more than they would after that.
 type StandbySelector struct {
-	site cluster.Location
+	site    cluster.Location
+	backlog backlogTracker
 	// producerRoundTrips has the mean round trip from the producers to each site. It outlasts their reports.
 	producerRoundTrips map[cluster.Location]time.Duration
 	// completeAt is the last observation in which all of those sites responded.
@@ -47,8 +48,9 @@ type StandbySelector struct {
 	differentSince time.Time
 }
 
-// ObserveProducers updates the round trips of the producers, if all sites that respond have measured the same ones.
+// ObserveProducers updates the backlog of the producers, and their round trips if all sites that respond have measured the same ones.
 func (s *StandbySelector) ObserveProducers(now time.Time, state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus) {
+	s.backlog.observeStatuses(now, statuses, s.site != "")
 	rates, weighted := map[cluster.Location]float64{}, map[cluster.Location]float64{}
 	for _, journal := range state.ListOpenJournals() {
 		if status := statuses[journal.ID]; status != nil {
@@ -118,7 +120,7 @@ func (s *StandbySelector) SelectStandbys(
 func (s *StandbySelector) findStandbySite(
 	state *cluster.State, planner Planner, quorumRoundTrips map[cluster.Location]time.Duration,
 ) cluster.Location {
-	if len(quorumRoundTrips) < 2 {
+	if len(quorumRoundTrips) < 2 || s.backlog.needsAllSites {
 		return ""
 	}
 	writeTimes, minDelay := s.estimateWriteTimes(quorumRoundTrips)

@@ -40,20 +40,21 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 	load := inc.sequencer.GetLoad()
 	stall, _ := inc.writer.GetStall()
 	status := &pb.NodeStatus{
-		Journal:               uint64(inc.journal.ID),
-		Revision:              load.Revision,
-		AcceptedPointCount:    load.AcceptedPointCount,
-		RecentPointsPerSecond: new(load.RecentPointsPerSecond),
-		MaxWriteQueueMs:       new(load.MaxQueueTime.Seconds() * 1000),
-		WriteStallMs:          stall.Milliseconds(),
-		IsJournalNearlyFull:   protocol.IsNearlyFull(inc.writer.GetUsage()),
-		BufferedBytes:         inc.buffers.SizeBytes(),
-		UnflushedJournalBytes: inc.flusher.GetUnflushedBytes(),
-		FlushTicket:           inc.flusher.GetTicket(),
-		FlushCount:            inc.committer.GetFlushCount(),
-		IsStoreThrottled:      inc.flushHealth.IsThrottled(),
-		PendingConfirmation:   inc.storeGate.DescribePending(),
-		ReplayedBytes:         inc.replayer.GetReplayedBytes(),
+		Journal:                uint64(inc.journal.ID),
+		Revision:               load.Revision,
+		AcceptedPointCount:     load.AcceptedPointCount,
+		RecentPointsPerSecond:  new(load.RecentPointsPerSecond),
+		BacklogPointsPerSecond: load.BacklogPointsPerSecond,
+		MaxWriteQueueMs:        new(load.MaxQueueTime.Seconds() * 1000),
+		WriteStallMs:           stall.Milliseconds(),
+		IsJournalNearlyFull:    protocol.IsNearlyFull(inc.writer.GetUsage()),
+		BufferedBytes:          inc.buffers.SizeBytes(),
+		UnflushedJournalBytes:  inc.flusher.GetUnflushedBytes(),
+		FlushTicket:            inc.flusher.GetTicket(),
+		FlushCount:             inc.committer.GetFlushCount(),
+		IsStoreThrottled:       inc.flushHealth.IsThrottled(),
+		PendingConfirmation:    inc.storeGate.DescribePending(),
+		ReplayedBytes:          inc.replayer.GetReplayedBytes(),
 	}
 	if duration, err := inc.flushHealth.GetFailure(); err != nil {
 		status.FlushFailingMs = max(duration.Milliseconds(), 1)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -54,21 +56,18 @@ type Prober struct {
 
 const maxStartAttempts = 5
 
-// Start returns when each node has a stale client. The names of the probes'
+// Start returns when each node that keeps its ranges has a stale client. The others get one when they own a range. The names of the probes'
 // streams start with prefix. ctx bounds only the start.
 func Start(ctx context.Context, c *client.Client, dialer *transport.Dialer, prefix string) (*Prober, error) {
 	p := &Prober{client: c, dialer: dialer, prefix: prefix, sessions: map[client.Owner]*session{}, refused: map[series.StreamID][]int64{}}
 	ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
+	var opening errgroup.Group
 	for _, owner := range c.Owners() {
-		// A rebalancing handoff can move the range that an attempt has chosen.
-		err := p.addSession(ctx, owner)
-		for attempt := 1; err != nil && attempt < maxStartAttempts && task.System.Sleep(ctx, ownerPollInterval); attempt++ {
-			err = p.addSession(ctx, owner)
-		}
-		if err != nil {
-			p.Stop()
-			return nil, fmt.Errorf("open a stale client of %s: %w", owner.Node, err)
-		}
+		opening.Go(func() error { return p.addFirstSession(ctx, owner) })
+	}
+	if err := opening.Wait(); err != nil {
+		p.Stop()
+		return nil, err
 	}
 	p.running.Go(func() { task.System.Repeat(ctx, routePollInterval, func() { p.probeFormerOwners(ctx) }) })
 	p.running.Go(func() {
@@ -85,6 +84,19 @@ func Start(ctx context.Context, c *client.Client, dialer *transport.Dialer, pref
 func (p *Prober) Stop() {
 	p.stop()
 	p.running.Wait()
+}
+
+// addFirstSession retries, because a handoff can move the range that an attempt has chosen. It omits a node that loses all ranges.
+func (p *Prober) addFirstSession(ctx context.Context, owner client.Owner) error {
+	for attempt := 1; ; attempt++ {
+		err := p.addSession(ctx, owner)
+		if err == nil || !slices.Contains(p.client.Owners(), owner) {
+			return nil
+		}
+		if attempt == maxStartAttempts || !task.System.Sleep(ctx, ownerPollInterval) {
+			return fmt.Errorf("open a stale client of %s: %w", owner.Node, err)
+		}
+	}
 }
 
 func (p *Prober) addSession(ctx context.Context, owner client.Owner) error {

@@ -18,17 +18,22 @@ const (
 
 // Frames are late if their age exceeds the normal one of their session by maxExcessFrameAge. That
 // includes their wait in the producer and in an aggregator, and depends on no agreement of clocks.
-const maxExcessFrameAge = 100 * time.Millisecond
+// With an excess of minBacklogAge, their producer has a backlog.
+const (
+	maxExcessFrameAge = 100 * time.Millisecond
+	minBacklogAge     = time.Second
+)
 
 func isLiveTime(now time.Time, timestamp int64) bool {
 	return now.Add(-maxLiveOffset).UnixNano() <= timestamp && timestamp <= now.Add(maxLiveOffset).UnixNano()
 }
 
-// measureFrameAge reports the live frames of a request to the admission controller.
+// measureFrameAge reports the live frames of a request to the admission controller, and counts those of a backlog.
 func (s *session) measureFrameAge(now time.Time, mutations []pendingMutation) {
-	previous := s.newestLiveTime
+	previous, pointCount := s.newestLiveTime, 0
 	for index := range mutations {
 		s.newestLiveTime = max(s.newestLiveTime, mutations[index].liveTime)
+		pointCount += mutations[index].pointCount
 	}
 	if s.newestLiveTime == previous {
 		return
@@ -37,7 +42,11 @@ func (s *session) measureFrameAge(now time.Time, mutations []pendingMutation) {
 	if previous != 0 { // A producer can send its first frame long before it starts its schedule.
 		age := time.Duration(now.UnixNano() - s.newestLiveTime)
 		s.frameAges.Record(now, age)
-		s.sequencer.config.Admission.RecordLiveWrite(age-s.frameAges.GetNormal() > maxExcessFrameAge)
+		excessAge := age - s.frameAges.GetNormal()
+		s.sequencer.config.Admission.RecordLiveWrite(excessAge > maxExcessFrameAge)
+		if excessAge >= minBacklogAge {
+			s.sequencer.backlogPointCount.Add(int64(pointCount))
+		}
 	}
 }
 

@@ -55,3 +55,21 @@ func TestBackfillsWaitWhileLiveFramesFallBehind(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestLoadCountsThePointsOfProducersThatAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sequencer := NewSequencer(SequencerConfig{Scheduler: task.System, Admission: admission.NewController(task.System, 8)})
+		live := &session{scheduler: task.System, sequencer: sequencer}
+		measureBacklog := func(age time.Duration) float64 {
+			for range 30 {
+				time.Sleep(loadTickInterval / 2)
+				live.measureFrameAge(time.Now(), []pendingMutation{{liveTime: time.Now().Add(-age).UnixNano(), pointCount: 500}})
+				sequencer.advanceLoad()
+			}
+			return sequencer.GetLoad().BacklogPointsPerSecond
+		}
+		require.Zero(t, measureBacklog(20*time.Second), "a constant age is a slow clock")
+		require.InDelta(t, 1000, measureBacklog(22*time.Second), 1)
+		require.Zero(t, measureBacklog(20*time.Second+500*time.Millisecond))
+	})
+}

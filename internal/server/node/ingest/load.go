@@ -106,8 +106,10 @@ type Load struct {
 	Revision              int64
 	AcceptedPointCount    int64
 	RecentPointsPerSecond float64
-	MaxQueueTime          time.Duration // Of any write since the journal was opened.
-	Ranges                []RangeLoad   // In the order of their indexes.
+	// BacklogPointsPerSecond is the part of that from live producers that are behind.
+	BacklogPointsPerSecond float64
+	MaxQueueTime           time.Duration // Of any write since the journal was opened.
+	Ranges                 []RangeLoad   // In the order of their indexes.
 }
 
 // RangeLoad is the sustained rate of a range, or -1 if the range is too new.
@@ -121,6 +123,7 @@ func (s *Sequencer) GetLoad() Load {
 	s.mutex.Lock()
 	load := Load{Revision: s.revision, AcceptedPointCount: s.pointCount, Ranges: make([]RangeLoad, 0, len(s.ranges))}
 	load.RecentPointsPerSecond = s.recentRate.getRate(s.config.Scheduler.Now(), s.pointCount)
+	load.BacklogPointsPerSecond = s.backlogRate.getRate(s.config.Scheduler.Now(), s.backlogPointCount.Load())
 	for _, owned := range s.ranges {
 		load.Ranges = append(load.Ranges, RangeLoad{owned.RangeEpoch, owned.load.getRate()})
 	}
@@ -176,10 +179,17 @@ func (s *Sequencer) countPoints(layout *boundLayout, pointCount int) {
 	layout.loadTick = s.loadTick
 }
 
+// sampleRates requires the mutex.
+func (s *Sequencer) sampleRates() {
+	now := s.config.Scheduler.Now()
+	s.recentRate.addSample(now, s.pointCount)
+	s.backlogRate.addSample(now, s.backlogPointCount.Load())
+}
+
 func (s *Sequencer) advanceLoad() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recentRate.addSample(s.config.Scheduler.Now(), s.pointCount)
+	s.sampleRates()
 	s.volumes.decayVolumes()
 	s.loadTick++
 	for _, owned := range s.ranges {

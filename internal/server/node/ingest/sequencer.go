@@ -63,6 +63,8 @@ type Sequencer struct {
 	marks  *markTracker
 	// maxQueueTime is the highest argument of recordQueueTime.
 	maxQueueTime atomic.Int64
+	// backlogPointCount counts the points of live producers that are behind by minBacklogAge.
+	backlogPointCount atomic.Int64
 
 	// mutex makes the ownership check of a write atomic with its position in the journal. Every
 	// write needs it, so it is never held while mutations are encoded or the buffers are changed.
@@ -76,6 +78,7 @@ type Sequencer struct {
 	loadTick      int
 	pointCount    int64
 	recentRate    rateMeter
+	backlogRate   rateMeter
 	volumes       volumeTable
 	portionCount  uint64 // Of all that were appended.
 	// tagChecks has the streams whose tags each source is checking, until that check is outdated.
@@ -103,7 +106,7 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 	s.marks = newMarkTracker(func() uint64 { return uint64(max(config.GetMedianTime(), 0)) })
 	s.names = nameTable{entries: map[series.StreamID]nameEntry{}, version: 1}
 	s.tagChecks = map[*source]map[series.StreamID]bool{}
-	s.recentRate.addSample(config.Scheduler.Now(), 0)
+	s.sampleRates()
 	s.window = config.Admission.NewWindow(admission.WindowConfig{
 		MaxBytes:       protocol.MaxWindowBytes,
 		GetWriterCount: func() int64 { return config.Journal.GetUsage().GetWriterCount() },
