@@ -190,7 +190,6 @@ def test_write_leaves_a_silent_node_within_10_seconds(server: ScriptedServer) ->
         assert executor.submit(client.write_table, TABLE).result(timeout=10) == 1
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="a node is probed only until the headers of its reply")
 def test_call_leaves_a_node_that_pauses_within_its_reply(
     server: ScriptedServer, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -223,6 +222,29 @@ def test_write_waits_for_a_busy_node(server: ScriptedServer, monkeypatch: pytest
         threading.Thread(target=busy.serve_forever, kwargs={"poll_interval": 0.01}, daemon=True).start()
         assert phasordb.Client([f"http://127.0.0.1:{busy.server_port}", server.url]).write_table(TABLE) == 1
         busy.shutdown()
+    assert not server.attempts
+
+
+def test_slow_reply_of_a_responsive_node_is_read_whole(server: ScriptedServer, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("phasordb._transport.PROBE_INTERVAL_SECONDS", 0.01)
+    probes = threading.Semaphore(0)
+
+    class SlowHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            probes.release()
+            self.wfile.write(format_reply(200, "ok").encode())
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            reply = format_reply(200, '{"point_count": 1}').encode()
+            self.wfile.write(reply[:-5])
+            assert all(probes.acquire(timeout=10) for _ in range(10))
+            self.wfile.write(reply[-5:])
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), SlowHandler) as slow:
+        threading.Thread(target=slow.serve_forever, kwargs={"poll_interval": 0.01}, daemon=True).start()
+        assert phasordb.Client([f"http://127.0.0.1:{slow.server_port}", server.url]).write_table(TABLE) == 1
+        slow.shutdown()
     assert not server.attempts
 
 

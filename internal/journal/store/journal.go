@@ -121,12 +121,12 @@ func (j *journal) findSegment(sequence uint64) *storedSegment {
 // getMissing returns the committed records that the replica needs from its peers.
 func (j *journal) getMissing() span.Set { return j.getMissingThrough(j.commit) }
 
-// countOverdue counts the missing records, except recent ones that are queued for the
+// countMissing counts the missing records, except those after overdueSequence that are queued for the
 // disk. A majority commits, so the slowest of healthy replicas usually has some of those.
-func (j *journal) countOverdue() uint64 {
+func (j *journal) countMissing(overdueSequence uint64) uint64 {
 	last := j.commit
 	if j.session != nil && j.session.next > last {
-		last = min(last, max(j.session.durable, j.overdueCommit))
+		last = min(last, max(j.session.durable, overdueSequence))
 	}
 	return j.getMissingThrough(last).Count()
 }

@@ -108,6 +108,7 @@ func TestStatusCountsAQueuedRecordAsMissingOnlyOnceItIsOverdue(t *testing.T) {
 		require.Equal(t, 2-expected, r.GetStatus().Journals[0].QueuedRecordCount)
 		r.SampleCommits()
 	}
+	require.False(t, r.IsCaughtUp(), "the record from before the session is not queued")
 	require.NoError(t, r.sync())
 	require.Equal(t, uint64(1), r.GetStatus().Journals[0].MissingRecordCount)
 }

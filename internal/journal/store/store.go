@@ -201,13 +201,13 @@ func (s *Store) findJournal(target *pb.ReplicaTarget, id cluster.JournalID, revi
 	return j, nil
 }
 
-// IsCaughtUp reports whether the replica abstains for no journal, and its disk
-// accounts for every committed record.
+// IsCaughtUp reports whether the replica abstains for no journal, and its disk accounts for every committed record
+// but those that are queued for it. No writer counts on those, and a slow replica always has some.
 func (s *Store) IsCaughtUp() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.durableFreedVersion == s.freedVersion &&
-		!slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || len(j.getMissing()) > 0 })
+		!slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || j.countMissing(0) > 0 })
 }
 
 // SampleCommits makes GetStatus count a queued record as missing if that was
@@ -227,7 +227,7 @@ func (s *Store) GetStatus() *pb.ReplicaStatus {
 	status := &pb.ReplicaStatus{Usage: s.getUsage(), LogBytes: s.log.SizeBytes()}
 	for _, j := range s.listJournals() {
 		entry := &pb.ReplicaJournalStatus{Journal: uint64(j.id), SegmentCount: uint32(len(j.segments)), Commit: j.commit,
-			MissingRecordCount: j.countOverdue(), Abstains: j.abstains}
+			MissingRecordCount: j.countMissing(j.overdueCommit), Abstains: j.abstains}
 		entry.QueuedRecordCount = j.getMissing().Count() - entry.MissingRecordCount
 		status.Journals = append(status.Journals, entry)
 		var pin *pb.SegmentPin

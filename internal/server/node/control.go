@@ -105,7 +105,7 @@ func (n *Node) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.FlushResponse
 }
 
 // HandOff implements peer.Node.
-func (n *Node) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
+func (n *Node) HandOff(ctx context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
 	inc, err := n.getWriterOf(cluster.JournalID(request.Source))
 	if err != nil {
 		return nil, err
@@ -114,6 +114,10 @@ func (n *Node) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandO
 	for position, move := range request.Moves {
 		key := cluster.RangeEpoch{Range: move.Range, Epoch: move.Epoch}
 		moves[position] = cluster.Move{RangeEpoch: key, Target: cluster.JournalID(move.Target)}
+	}
+	// The ranges are unavailable until the transfer commits, and a coordinator's lease outlasts the loss of the quorum.
+	if err := n.configStore.ProbeCommit(ctx); err != nil {
+		return nil, err
 	}
 	return &pb.HandOffResponse{}, inc.handOff(moves)
 }

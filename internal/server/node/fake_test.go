@@ -31,9 +31,11 @@ type fakeConfigStore struct {
 	refusedCount   atomic.Int64
 }
 
-func (c *fakeConfigStore) LimitMirror()                        {}
-func (c *fakeConfigStore) SetOwner(cluster.JournalID)          {}
-func (c *fakeConfigStore) Load(context.Context) error          { return nil }
+func (c *fakeConfigStore) LimitMirror()                    {}
+func (c *fakeConfigStore) SetOwner(cluster.JournalID)      {}
+func (c *fakeConfigStore) Load(context.Context) error      { return nil }
+func (*fakeConfigStore) ProbeCommit(context.Context) error { return nil }
+
 func (c *fakeConfigStore) WaitForQuorum(context.Context) error { return nil }
 func (c *fakeConfigStore) IsBlocked() bool                     { return false }
 

@@ -92,6 +92,7 @@ type ConfigStore interface {
 	AdvanceCheckpointedRevision(ctx context.Context, requiredRevision int64, save func(context.Context, *cluster.State) error) (int64, error)
 	IsBlocked() bool
 	WaitForQuorum(context.Context) error
+	ProbeCommit(context.Context) error
 	Register(context.Context, configstore.Registration) error
 	Deregister(context.Context, configstore.Registration) error
 }
@@ -265,7 +266,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 			n.finishRequests(ctx)
 		}
 	case changingGroup:
-		n.leaveGroup(current)
+		n.leaveGroup(ctx, current)
 	case sealed:
 		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
 		n.waitBeforeRejoining(ctx, journal.ID)
@@ -285,13 +286,16 @@ func (n *Node) waitBeforeRejoining(ctx context.Context, sealed cluster.JournalID
 }
 
 // leaveGroup drains an incarnation that was asked to change its group.
-func (n *Node) leaveGroup(current *incarnation) {
+func (n *Node) leaveGroup(ctx context.Context, current *incarnation) {
 	record := n.configStore.Snapshot().Journals[current.journal.ID]
 	n.next = cluster.Journal{Group: current.nextGroup.Take(), Draining: record != nil && record.Draining}
 	if !n.next.Draining {
 		n.supersededJournal.Store(uint64(current.journal.ID))
 	}
 	current.drain()
+	if n.configStore.Snapshot().OwnsRanges(current.journal.ID) {
+		_ = n.configStore.ProbeCommit(ctx) // The node serves the remaining ranges until their takeover is possible.
+	}
 }
 
 // createJournal retries until ctx ends.

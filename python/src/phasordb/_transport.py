@@ -21,6 +21,7 @@ import numpy as np
 import pyarrow as pa
 
 from ._attempts import ATTEMPT_HEADER, MAX_LEAD_NANOSECONDS, OLD_NODE_REFUSAL, TIME_HEADER, ProducerPool
+from ._connection import ProbingHTTPHandler, ProbingHTTPSHandler, ProbingResponse
 from ._errors import PhasorDBError, is_interrupted_upload, is_timeout, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
@@ -35,7 +36,7 @@ INITIAL_BODY_BYTES = 16 << 10
 MAX_SPARE_BYTES = 512 << 20
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
-# While a reply is outstanding, the node is probed at this interval. If it ignores a probe, the next node is used.
+# While a reply is silent, the node is probed at this interval. If it ignores a probe, the next node is used.
 PROBE_INTERVAL_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 3.0
 # These statuses are retryable if a reply has no error document, as that of a proxy.
@@ -138,7 +139,7 @@ def require_success(reply: http.client.HTTPResponse) -> http.client.HTTPResponse
     raise parse_error(text) or PhasorDBError("http", message, reply.status in RETRYABLE_STATUSES, may_be_stored=True)
 
 
-def close_reply(result: futures.Future[http.client.HTTPResponse]) -> None:
+def close_reply(result: futures.Future[ProbingResponse]) -> None:
     """Release the connection of an abandoned request."""
     if result.exception() is None:
         result.result().close()
@@ -182,10 +183,10 @@ class Transport:
         # There is no handler for redirects, which would drop the body and disclose the token.
         opener = urllib.request.OpenerDirector()
         opener.add_handler(urllib.request.ProxyHandler())
-        opener.add_handler(urllib.request.HTTPHandler())
+        opener.add_handler(ProbingHTTPHandler())
         if any(url.startswith("https://") for url in self._urls):
             authorities = self._tls_authorities and self._tls_authorities.decode("ascii", "ignore")
-            opener.add_handler(urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=authorities)))
+            opener.add_handler(ProbingHTTPSHandler(context=ssl.create_default_context(cadata=authorities)))
         return opener
 
     def run_with_retries(self, attempt: Callable[[str], Result], is_idempotent: bool = True) -> Result:
@@ -216,9 +217,15 @@ class Transport:
             time.sleep(random.uniform(0.5, 1) * backoff_seconds)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
+    def _probe_node(self, node_url: str) -> None:
+        try:
+            self._opener.open(node_url + "/healthz", timeout=PROBE_TIMEOUT_SECONDS).close()
+        except (OSError, http.client.HTTPException) as error:
+            raise TimeoutError(f"timed out, and the node does not answer a probe: {error}") from error
+
     def _open_while_responsive(self, request: urllib.request.Request) -> http.client.HTTPResponse:
         """Raise TimeoutError early if the node also ignores a probe. One that is only busy gets `timeout_seconds`."""
-        result: futures.Future[http.client.HTTPResponse] = futures.Future()
+        result: futures.Future[ProbingResponse] = futures.Future()
 
         def open_request() -> None:
             try:
@@ -233,12 +240,14 @@ class Transport:
         threading.Thread(target=open_request, daemon=True).start()  # urllib cannot cancel a request.
         while not futures.wait([result], PROBE_INTERVAL_SECONDS).done:
             try:
-                self._opener.open(node_url + "/healthz", timeout=PROBE_TIMEOUT_SECONDS).close()
-            except (OSError, http.client.HTTPException) as error:
+                self._probe_node(node_url)
+            except TimeoutError:
                 if not result.done():
                     result.add_done_callback(close_reply)
-                    raise TimeoutError(f"timed out, and the node does not answer a probe: {error}") from error
-        return result.result()
+                    raise
+        reply = result.result()
+        reply.probe_while_silent(lambda: self._probe_node(node_url), PROBE_INTERVAL_SECONDS)
+        return reply
 
     def _open(self, method: str, url: str, body: bytes | None, headers: Mapping[str, str]) -> http.client.HTTPResponse:
         request = urllib.request.Request(url, body, {**self._headers, **headers}, method=method)
