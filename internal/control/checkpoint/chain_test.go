@@ -254,3 +254,21 @@ func TestKnownIssueConditionalPutIsNotAtomic(t *testing.T) {
 	}
 	expectedfailure.RequireFailure(t, err, "two diverged histories")
 }
+
+func TestCheckpointOfABackupSurvivesTheLossOfEitherCopy(t *testing.T) {
+	for index := range 2 {
+		for _, isMissing := range []bool{false, true} {
+			objects := memory.New()
+			for _, revision := range []int64{10, 20} {
+				require.NoError(t, Save(t.Context(), objects, newVersion6State(revision)))
+			}
+			names := listNames(t, objects)
+			require.Len(t, names, 2)
+			require.NoError(t, objects.Put(t.Context(), names[index], []byte("damaged")))
+			if isMissing {
+				require.NoError(t, objects.Delete(t.Context(), names[index:][:1]))
+			}
+			requireHead(t, objects, newVersion6State(20))
+		}
+	}
+}

@@ -26,6 +26,8 @@ const (
 	linkFormat = Prefix + "%016x-%016x-link-%016x"
 	// copyFormat adds the revision and a hash, so that the writers who compete for one link do not share a name.
 	copyFormat = linkFormat + "-%016x-%016x"
+	// copySuffix follows nameFormat in the second copy of a checkpoint outside a chain.
+	copySuffix = "-copy"
 )
 
 // Entry describes a checkpoint object. One with the revision 0 is a fence: it
@@ -92,7 +94,7 @@ func listObjects(ctx context.Context, objects objectstore.Store) (entries, copie
 		switch info.Name {
 		case formatName(version), formatLinkName(version, entry.LinkNumber):
 			entries = append(entries, entry)
-		case formatCopyName(version, entry.LinkNumber, hash):
+		case formatCopyName(version, entry.LinkNumber, hash), formatName(version) + copySuffix:
 			copies = append(copies, entry)
 		}
 	}
@@ -111,6 +113,9 @@ func attachCopies(entries, copies []Entry) []Entry {
 	listed, entries := entries, slices.Clone(entries)
 	for _, copied := range copies {
 		linkName := formatLinkName(copied.Version, copied.LinkNumber)
+		if copied.LinkNumber == 0 {
+			linkName = formatName(copied.Version)
+		}
 		index := slices.IndexFunc(entries, func(entry Entry) bool { return entry.Name == linkName })
 		if index < 0 {
 			if slices.ContainsFunc(listed, func(entry Entry) bool { return entry.IsInGeneration(copied.Version) && !entry.IsFence() }) {
@@ -231,17 +236,23 @@ func ReadVersion4Revision(ctx context.Context, objects objectstore.Store, state 
 	return revision, nil
 }
 
-// Save stores state outside a chain, and deletes the older checkpoints of its generation. It fails
+// Save stores state outside a chain, from format version 6 with a second copy, and deletes the older checkpoints of its generation. It fails
 // if a restore has begun a later generation, which may not have seen this checkpoint.
 func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
-	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
-		return err
+	data, names := configstore.EncodeCheckpoint(state), []string{formatName(state)}
+	if state.Permits(cluster.FormatVersion6) {
+		names = []string{formatName(state) + copySuffix, formatName(state)}
 	}
-	entries, _, err := listObjects(ctx, objects)
+	for _, name := range names {
+		if err := objects.Put(ctx, name, data); err != nil {
+			return err
+		}
+	}
+	entries, copies, err := listObjects(ctx, objects)
 	if err := cmp.Or(err, checkFence(entries, state)); err != nil {
 		return err
 	}
-	return deleteObsolete(ctx, objects, entries, Entry{Version: state}, state)
+	return deleteObsolete(ctx, objects, slices.Concat(entries, copies), Entry{Version: state}, state)
 }
 
 // ErrSuperseded means that the object store has a checkpoint of a later generation.

@@ -27,7 +27,7 @@ type expectation struct {
 
 func makeExpectation(state *cluster.State, store cluster.Store, isLastStore bool) expectation {
 	expected := expectation{state, store, len(state.Stores.Stores) > 0, ComputeRequiredRevision(state, store), isLastStore}
-	if expected.isListed {
+	if expected.isListed || (state.IsUsed() && state.Permits(cluster.FormatVersion5)) { // A checkpoint precedes the first owner of a range.
 		expected.minRevision = max(expected.minRevision, 1)
 	}
 	return expected

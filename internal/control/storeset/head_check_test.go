@@ -64,6 +64,10 @@ func TestLastSynchronizedStoreReceivesNoCheckpointAfterItWasEmptiedOrReverted(t 
 				actual, _ := objectstore.ListAll(t.Context(), replacement, "")
 				require.Equal(t, expected, actual)
 			}
+			f.near.Store = memory.New()
+			require.ErrorIs(t, f.Put(t.Context(), objectName, []byte("x")), ErrOutdated, "a flush must not commit")
+			f.near.Store = original
+			require.NoError(t, f.Put(t.Context(), objectName, []byte("x")))
 			// The loss of only its checkpoints is neither.
 			f.near.Store = original
 			infos, _ := objectstore.ListAll(t.Context(), original, checkpoint.Prefix)
@@ -149,5 +153,14 @@ func TestAllStoresDecideWhetherAnObjectIsLost(t *testing.T) {
 		require.ErrorIs(t, err, errRefused)
 		_, err = f.WithAllStores(t.Context())
 		require.ErrorIs(t, err, errRefused)
+	})
+}
+
+func TestEmptiedStoreReceivesNoCheckpointBeforeTheFirstCheckpointedRevision(t *testing.T) {
+	runWithStores(t, "", func(t *testing.T, f *fixture) {
+		f.state.Stores, f.state.Ranges[0].Epoch = cluster.StoreList{}, 1
+		f.Set = New(task.System, f, "near", Config{Name: "near", Objects: f.near, LocationDigest: "digest"})
+		f.near.Store = memory.New()
+		require.ErrorIs(t, f.saveNextCheckpoint(), ErrOutdated)
 	})
 }
