@@ -66,7 +66,8 @@ func (c *Cluster) verifyBackup() (_ *cluster.State, unneeded []string) {
 		c.Fail(checkBackup, "%+v, among the objects %v", verified.Damages[0], slices.Sorted(maps.Keys(verified.ReachableBytes)))
 	}
 	for _, info := range c.BackupBucket.ListObjects("") {
-		if verified.ReachableBytes[info.Name] == 0 && info.Name != newest.Name && !strings.HasPrefix(info.Name, "backup/") {
+		isCheckpoint := info.Name == newest.Name || info.Name == newest.Name+"-copy"
+		if verified.ReachableBytes[info.Name] == 0 && !isCheckpoint && !strings.HasPrefix(info.Name, "backup/") {
 			unneeded = append(unneeded, info.Name)
 		}
 	}

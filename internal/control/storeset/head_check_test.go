@@ -164,3 +164,26 @@ func TestEmptiedStoreReceivesNoCheckpointBeforeTheFirstCheckpointedRevision(t *t
 		require.ErrorIs(t, f.saveNextCheckpoint(), ErrOutdated)
 	})
 }
+
+func TestUploadBatchFailsIfAnObjectWentToAMissingVolume(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		runWithStores(t, "", func(t *testing.T, f *fixture) {
+			f.state.Stores = cluster.StoreList{}
+			f.Set = New(task.System, f, "near", Config{Name: "near", Objects: f.near, LocationDigest: "digest"})
+			original := f.near.Store
+			require.NoError(t, original.Put(t.Context(), LocationPrefix+"digest", []byte{0}))
+			ctx, uploads := WithUploadBatch(t.Context())
+			require.NoError(t, f.Put(ctx, objectName+"1", []byte("x")))
+			require.NoError(t, uploads.Confirm(ctx))
+			f.near.Store = memory.New()
+			require.NoError(t, f.Put(ctx, objectName+"2", []byte("x")), "an upload of a batch is followed by no read")
+			if hasReturned {
+				f.near.Store = original
+			}
+			require.NoError(t, f.Put(ctx, objectName+"3", []byte("x")))
+			require.Error(t, uploads.Confirm(ctx))
+			f.near.Store = original
+			require.Error(t, uploads.Confirm(ctx), "a later step of the flush can reach the object")
+		})
+	}
+}

@@ -46,7 +46,7 @@ type Member struct {
 	objects     objectstore.Store
 	latency     latencyEstimate
 	isSuspected atomic.Bool
-	// hasHadLocation is set once confirmUpload has found the object with LocationPrefix.
+	// hasHadLocation is set once checkVolume has found the object with LocationPrefix.
 	hasHadLocation atomic.Bool
 	// missingRevision is the revision for which CheckHead has last found no checkpoint.
 	missingRevision atomic.Int64

@@ -60,26 +60,3 @@ func (m *Member) wasEmptiedBefore(ctx context.Context, head *cluster.State) (boo
 	}
 	return true, nil
 }
-
-// confirmUpload fails if an object may have gone to a server without its volume, which loses it when the volume returns.
-// It follows the upload, whose retries can span a restart of that server. It omits a store that can leave: the next checkpoint excludes that, and its join copies the object.
-func (s *Set) confirmUpload(ctx context.Context, member *Member) error {
-	state := s.configStore.Snapshot()
-	list := s.GetList(state)
-	store, isListed := list.FindStore(member.Name)
-	switch {
-	case !isListed || store.State != cluster.StoreSynchronized || list.MayLeave(store.Name):
-		return nil
-	case len(state.Stores.Stores) > 0:
-		return member.checkMembership(ctx, makeExpectation(state, store, true))
-	case member.LocationDigest == "":
-		return nil
-	}
-	isUsed, err := objectstore.HasObject(ctx, member, LocationPrefix+member.LocationDigest)
-	if isUsed {
-		member.hasHadLocation.Store(true)
-	} else if err != nil || !member.hasHadLocation.Load() { // A node stores that object only after it has begun to flush.
-		return member.CheckHead(ctx, state, 0)
-	}
-	return member.reportOutdated(expectation{}, isUsed, nil)
-}

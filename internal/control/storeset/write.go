@@ -21,12 +21,7 @@ func (s *Set) Put(ctx context.Context, name string, data []byte) error {
 	if len(s.members) > 1 || s.findOnlyMember() == nil {
 		data = bytes.Clone(data) // The upload to a store that has left can continue.
 	}
-	put := func(ctx context.Context, member *Member) error {
-		if err := member.Put(ctx, name, data); err != nil || !immutablePattern.MatchString(name) {
-			return err
-		}
-		return s.confirmUpload(ctx, member)
-	}
+	put := func(ctx context.Context, member *Member) error { return member.Put(ctx, name, data) }
 	var finished []cluster.Store
 	// A store can begin to join meanwhile, and its copy of the older objects may miss this one.
 	for {
@@ -36,7 +31,7 @@ func (s *Set) Put(ctx context.Context, name string, data []byte) error {
 			})
 		})
 		if len(remaining) == 0 {
-			return nil
+			return s.confirmOrDefer(ctx, name)
 		}
 		if err := s.callEachWithSize(ctx, remaining, len(data), put); err != nil && !errors.Is(err, ErrLeft) {
 			return err

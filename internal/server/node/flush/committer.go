@@ -14,6 +14,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -152,16 +153,22 @@ func (c *Committer) flushTrees(
 		},
 		CheckStore: func() error { return c.config.StoreGate.RequireReadable(ctx) },
 	}
-	if work.isEmpty() {
-		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, recordMarks, work, joinCount) }
+	storeContext, uploads := storeset.WithUploadBatch(objectstore.WithThrottlingObserver(ctx, c.config.Health.RecordThrottling))
+	commit := func(roots [][]byte) error {
+		if err := uploads.Confirm(storeContext); err != nil {
+			return err
+		}
+		return c.commitRoots(ctx, updates, roots, recordMarks, work, joinCount)
 	}
-	storeContext := objectstore.WithThrottlingObserver(ctx, c.config.Health.RecordThrottling)
+	if work.isEmpty() {
+		hooks.CommitStep = commit
+	}
 	roots, err := c.config.Trees.FlushWithHooks(storeContext, objectPrefix, inputs, hooks)
 	skipped, isPartial := errors.AsType[tree.SkippedRangesError](err)
 	if err != nil && !isPartial {
 		return nil, err
 	}
-	if err := c.commitRoots(ctx, updates, roots, recordMarks, work, joinCount); err != nil {
+	if err := commit(roots); err != nil {
 		return nil, err
 	}
 	for _, update := range updates {
