@@ -9,6 +9,9 @@ const (
 	maxLeadBytes = 4 << 20
 	// A write counts as at most leadStepBytes, and the window advances by at least that.
 	leadStepBytes = maxLeadBytes / 8
+	// The writes that are under way to a distant node are no backlog, so each latencyPerLead of its shortest latency adds maxLeadBytes.
+	latencyPerLead = 20 * time.Millisecond
+	maxLeadLatency = 5 * latencyPerLead
 )
 
 // leadWindow holds offsets in the sequence of a Queue's writes.
@@ -16,6 +19,8 @@ type leadWindow struct {
 	// slowest is the link that held the write at oldestOffset when the window last moved, or nil.
 	slowest                  *link
 	oldestOffset, nextOffset int64
+	// distanceBytes is what the latency of slowest adds to maxLeadBytes.
+	distanceBytes int64
 }
 
 // linkSet is a set of links by their IDs. Beyond 256 links, it can contain some that were not added.
@@ -34,7 +39,7 @@ func (w *leadWindow) assignOffset(write *Write) {
 // never holds for a write that does not use that link, or if l has nothing in flight.
 func (w *leadWindow) isTooFarAhead(l *link) bool {
 	write := l.firstUnsent.write
-	return write.offset > w.oldestOffset+maxLeadBytes && l.sentCount > 0 && w.slowest != nil && write.links.contains(w.slowest)
+	return write.offset > w.oldestOffset+maxLeadBytes+w.distanceBytes && l.sentCount > 0 && w.slowest != nil && write.links.contains(w.slowest)
 }
 
 // moveLeadWindow finds the slowest link, and schedules the links that no longer wait. It ignores
@@ -57,7 +62,10 @@ func (q *Queue) moveLeadWindow(now time.Time) {
 	if w.slowest == previous && oldestOffset < w.oldestOffset+leadStepBytes {
 		return
 	}
-	w.oldestOffset = oldestOffset
+	w.oldestOffset, w.distanceBytes = oldestOffset, 0
+	if w.slowest != nil {
+		w.distanceBytes = maxLeadBytes * int64(min(w.slowest.session.minLatency, maxLeadLatency)/latencyPerLead)
+	}
 	for _, l := range q.links {
 		q.scheduleLink(now, l)
 	}

@@ -11,9 +11,8 @@ import (
 var reconnectBackoff = retry.Backoff{Initial: 2 * time.Millisecond, Max: 200 * time.Millisecond}
 
 const (
-	// A session that follows a failure sends initialWindowBytes, and then twice what
-	// is acknowledged. Otherwise each refusal of an overloaded node would cause a
-	// resend of the whole link.
+	// A session that follows a failure sends initialWindowBytes until its first acknowledgement. After a refusal for lack of space,
+	// it sends that, and then twice what is acknowledged. Otherwise each refusal would cause a resend of the whole link.
 	initialWindowBytes   = 16 << 10
 	unlimitedWindowBytes = 1 << 60
 
@@ -36,6 +35,7 @@ type Session struct {
 	isSendScheduled     bool  // A SendRequest awaits its call of TakeRequest.
 	followsRefusal      bool  // The next request ends the node's discarding of requests.
 	windowBytes         int64 // What the session may still send.
+	hasLackedSpace      bool  // The node has refused a mutation of this session or of the last one for lack of space.
 	maxRequestBytes     int64 // Of the requests so far.
 	dictionary          dictionary
 	// acceptsNumbers is set once a response has had a committedSequence.
@@ -117,6 +117,9 @@ func (q *Queue) openSession(now time.Time, l *link) {
 	}
 	if l.hasHadSession {
 		s.windowBytes = initialWindowBytes
+	}
+	if failure := l.lastFailure; failure != nil {
+		s.hasLackedSpace = failure.Code == series.CodeJournalFull || failure.Code == series.CodeOverloaded
 	}
 	if l.reconnectAt.After(now) {
 		s.StartAt = l.reconnectAt
@@ -248,7 +251,7 @@ func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse
 		} else if response.FailedNumber != 0 || response.FailsAuditedMutations {
 			q.failRefusedParts(l, response, refusal)
 		} else if refusal.Code != series.CodeNotOwner {
-			s.windowBytes, s.fullAt, l.lastFailure = initialWindowBytes, now, refusal
+			s.windowBytes, s.hasLackedSpace, s.fullAt, l.lastFailure = initialWindowBytes, true, now, refusal
 		}
 		if response.AttemptRefusal != nil {
 			q.failRefusedAttempts(l, response.AttemptRefusal)
@@ -274,6 +277,9 @@ func (q *Queue) acknowledgeMutations(now time.Time, l *link, durableCount uint64
 		acknowledgedBytes += p.estimateBlockBytes()
 		p.markMayBeStored() // Another part of its write can still fail.
 		q.discardPart(l, p)
+	}
+	if !l.session.hasLackedSpace {
+		l.session.windowBytes = unlimitedWindowBytes // Each doubling would add a round trip and a commit to the stall.
 	}
 	q.measurePath(now, l, acknowledgedBytes)
 	q.recordReconnect(now, l)

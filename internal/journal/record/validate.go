@@ -38,5 +38,8 @@ func (v *Validator) Validate(mutation *pb.Mutation, columnCount int) (pointCount
 	}
 }
 
+// GetFirstTime returns the first timestamp of the mutation for which Validate has just returned a positive count.
+func (v *Validator) GetFirstTime() int64 { return v.block.Times[0] }
+
 // GetLastTime returns the last timestamp of the mutation for which Validate has just returned a positive count.
 func (v *Validator) GetLastTime() int64 { return v.block.Times[len(v.block.Times)-1] }

@@ -35,6 +35,7 @@ type member struct {
 	diskID      uint64           // The disk to which conn leads.
 	silentTicks int
 	typicalRate int64
+	path        pathMeter
 	usage       *pb.JournalUsage // The last report on conn.
 	// startToken is the highest one of any connection, so that no earlier process of the member gets a session.
 	startToken uint64
@@ -58,8 +59,9 @@ func (w *Writer) queueRecord(draft *record.Draft) {
 	if w.echoer.IsDue(now) {
 		taken = w.takeMeasurements(now)
 	}
-	for _, m := range w.members {
-		if m.conn != nil {
+	for index := range w.members {
+		if m := &w.members[index]; m.conn != nil {
+			m.path.recordSend(now, draft.Sequence)
 			w.outbox.add(outgoingRecord{draft, m.conn, taken})
 		}
 	}
@@ -166,8 +168,13 @@ func (w *Writer) receive(index, groupIndex int, response *pb.AppendResponse) {
 	now := w.config.Scheduler.Now()
 	w.commits.responseTimes[index] = now
 	w.echoer.RecordTime(now, groupIndex, response.Time)
+	w.members[index].path.recordResponse(now, response.Durable)
+	previousCommit := w.appender.Commit()
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
 	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
+	if w.appender.Commit() > previousCommit {
+		w.pathDelay.Store(int64(w.members[index].path.minDelay))
+	}
 	w.commits.recordCommit(now, w.appender.Commit())
 	w.completions.add(w.dueCompletions...)
 	clear(w.dueCompletions)

@@ -54,6 +54,7 @@ type Writer struct {
 	outbox         workQueue[outgoingRecord]
 	completions    workQueue[func()]
 	closedSequence atomic.Uint64
+	pathDelay      atomic.Int64
 	spansSites     bool
 
 	mutex    sync.Mutex

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"container/list"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +13,12 @@ import (
 // roundBytes is what each round adds to the deficit of a waiting flow. It is the smallest limit of a portion.
 const roundBytes = minAllowanceBytes / 2
 
-// urgentAllowanceFactor applies to two kinds of flows. The backlog of a takeover reaches a node whose window has had no reason to grow,
-// and each step of that growth takes a commit. Live frames keep their rate, so a small window would only move their queue to the producer.
-const urgentAllowanceFactor = 8
+// The backlog of a takeover reaches a node whose window has had no reason to grow, and each step of that growth takes a commit.
+const resendAllowanceFactor = 8
+
+// Live frames keep their rate, so a small window would only move their queue to the producer. A flow may therefore have
+// the frames of liveAllowanceTime in flight. While the group can carry all live frames, those queue for less than that time.
+const liveAllowanceTime = 400 * time.Millisecond
 
 // WindowConfig describes a Window.
 type WindowConfig struct {
@@ -22,6 +26,8 @@ type WindowConfig struct {
 	MaxBytes int64
 	// GetWriterCount returns the number of open journals in the group.
 	GetWriterCount func() int64
+	// GetPathDelay, unless nil, returns the least time in which the replicas of the last commit can acknowledge a record, or zero.
+	GetPathDelay func() time.Duration
 }
 
 // Window divides the uncommitted bytes of a journal among flows. A flow never waits while it stays within an
@@ -40,21 +46,22 @@ type Window struct {
 	// activeCount is the number of flows that wait or have bytes in flight.
 	activeCount int64
 	waiting     list.List // Of *Flow.
-	// One grant at a time measures the delay, which keeps the clock off most writes.
-	isSampling  bool
-	sampleStart time.Time
-	sample      delaySample
+	// A round starts with the first grant after the end of the previous one.
+	isInRound bool
+	round     round
 }
 
 // Flow is a producer's use of a Window, whose mutex guards it.
 type Flow struct {
 	// MayProceed is notified when a failed TryAcquire is worth repeating.
 	MayProceed task.Signal
-	// IsResending and IsLive raise the allowance by urgentAllowanceFactor. Only the caller of TryAcquire accesses them.
-	IsResending, IsLive bool
-	inFlightBytes       int64
-	isActive            bool
-	queueElement        *list.Element // Nil unless the flow waits.
+	// IsResending raises the allowance by resendAllowanceFactor. Only the caller of TryAcquire accesses it and LiveBytesPerSecond.
+	IsResending bool
+	// LiveBytesPerSecond is the size of one second of the flow's live frames, or zero if its next portion has none.
+	LiveBytesPerSecond int64
+	inFlightBytes      int64
+	isActive           bool
+	queueElement       *list.Element // Nil unless the flow waits.
 	// missingBytes is the size of the waiting portion, minus the deficit that the rounds have granted.
 	missingBytes int64
 }
@@ -63,8 +70,9 @@ type Flow struct {
 type Grant struct {
 	flow      *Flow
 	sizeBytes int64
+	grantedAt time.Time
 	isExcess  bool
-	isSample  bool
+	endsRound bool
 }
 
 // NewWindow returns a window whose slow commits also reduce the other work of c.
@@ -88,22 +96,22 @@ func (w *Window) TryAcquire(f *Flow, sizeBytes int64) (granted Grant, ok bool) {
 		f.isActive = true
 		w.activeCount++
 	}
-	w.sample.demandBytes = max(w.sample.demandBytes, w.inFlightBytes+sizeBytes)
-	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(f, sizeBytes)
+	w.round.demandBytes = max(w.round.demandBytes, w.inFlightBytes+sizeBytes)
+	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(f, sizeBytes) && !w.fitsLiveAllowance(f, sizeBytes)
 	if isExcess && !w.joinQueue(f, sizeBytes) {
-		w.sample.hasWaitingFlow = true
+		w.round.hasWaitingFlow = true
 		return Grant{}, false
 	}
 
-	granted = Grant{flow: f, sizeBytes: sizeBytes, isExcess: isExcess, isSample: !w.isSampling}
+	granted = Grant{flow: f, sizeBytes: sizeBytes, grantedAt: w.controller.scheduler.Now(), isExcess: isExcess, endsRound: !w.isInRound}
 	f.inFlightBytes += sizeBytes
 	w.inFlightBytes += sizeBytes
 	if isExcess {
 		w.excessCount++
 	}
-	if granted.isSample {
-		w.isSampling, w.sampleStart = true, w.controller.scheduler.Now()
-		w.sample = delaySample{earlierBytes: w.inFlightBytes - sizeBytes, demandBytes: w.inFlightBytes, hasWaitingFlow: w.waiting.Len() > 0}
+	if granted.endsRound {
+		w.isInRound = true
+		w.round = round{minDelay: math.MaxInt64, earlierBytes: w.inFlightBytes - sizeBytes, demandBytes: w.inFlightBytes, hasWaitingFlow: w.waiting.Len() > 0}
 	}
 	w.leaveQueue(f)
 	return granted, true
@@ -136,13 +144,19 @@ func (w *Window) selectNext() *Flow {
 // All allowances take at most half of the journal's own limit, at which producers would wait in no order.
 func (w *Window) getShareBytes(f *Flow, sizeBytes int64) int64 {
 	shareBytes, allowanceBytes := w.sizer.windowBytes/w.activeCount, w.sizer.allowanceBytes
-	if f.IsResending || f.IsLive {
-		allowanceBytes *= urgentAllowanceFactor
+	if f.IsResending {
+		allowanceBytes *= resendAllowanceFactor
 	}
 	if sizeBytes > allowanceBytes/2 {
 		return shareBytes
 	}
 	return max(shareBytes, min(allowanceBytes, w.config.MaxBytes/2/w.activeCount))
+}
+
+// fitsLiveAllowance reports whether the rate of f admits its next portion. That allowance shrinks together with the fixed one.
+func (w *Window) fitsLiveAllowance(f *Flow, sizeBytes int64) bool {
+	allowanceBytes := float64(f.LiveBytesPerSecond) * liveAllowanceTime.Seconds() * float64(w.sizer.allowanceBytes) / maxAllowanceBytes
+	return float64(f.inFlightBytes+sizeBytes) <= allowanceBytes && w.inFlightBytes+sizeBytes <= w.config.MaxBytes/2
 }
 
 // hasSpace always permits one excess grant, so that shares cannot starve a portion that is larger than one.
@@ -160,6 +174,7 @@ func (w *Window) StopWaiting(f *Flow) {
 
 // Release follows the commit of a portion.
 func (w *Window) Release(granted Grant) {
+	delay := w.controller.scheduler.Since(granted.grantedAt)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	f := granted.flow
@@ -168,8 +183,9 @@ func (w *Window) Release(granted Grant) {
 	if granted.isExcess {
 		w.excessCount--
 	}
-	if granted.isSample {
-		w.finishSample()
+	w.round.minDelay = min(w.round.minDelay, delay)
+	if granted.endsRound {
+		w.finishRound(delay)
 	}
 	if f.queueElement != nil {
 		f.MayProceed.Notify()
@@ -178,13 +194,16 @@ func (w *Window) Release(granted Grant) {
 	w.notifyNext()
 }
 
-func (w *Window) finishSample() {
-	w.isSampling = false
-	w.sample.delay = w.controller.scheduler.Since(w.sampleStart)
-	w.sample.writerCount = w.config.GetWriterCount()
-	w.sizer.addSample(w.sample)
+func (w *Window) finishRound(duration time.Duration) {
+	w.isInRound = false
+	w.round.duration, w.round.writerCount = duration, w.config.GetWriterCount()
+	if w.config.GetPathDelay != nil {
+		w.round.pathDelay = w.config.GetPathDelay()
+	}
+	w.sizer.addRound(w.round)
 	w.portionBytes.Store(w.sizer.allowanceBytes / 2)
-	w.controller.recordCommitDelay(w.sample.delay - w.sizer.baseDelay)
+	// A single slow commit counts here, because a flush or a replay can be its cause, and those can wait.
+	w.controller.recordCommitDelay(duration - w.sizer.baseDelay)
 }
 
 func (w *Window) leaveQueue(f *Flow) {

@@ -113,7 +113,7 @@ func TestLiveFramesKeepUpAfterTheRoundTripRises(t *testing.T) {
 		sizeBytes := int64(89_000 * math.Pow(0.86, float64(index)))
 		scheduler.Go(func() {
 			f := NewFlow()
-			f.IsLive = true
+			f.LiveBytesPerSecond = sizeBytes * int64(time.Second/period)
 			for dueAt := period * time.Duration(index) / 31; dueAt < 3*riseAt; dueAt += period {
 				scheduler.Sleep(context.Background(), dueAt-loop.Now())
 				granted, ok := w.TryAcquire(f, sizeBytes)

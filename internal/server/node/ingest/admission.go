@@ -31,6 +31,10 @@ type portion struct {
 	bufferBytes int64
 }
 
+func getCostBytes(sizeBytes int64, decoded record.DecodedSize) int64 {
+	return max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
+}
+
 // selectPortion returns the longest prefix of mutations within maxCostBytes, or else the first mutation.
 // It ends before a mutation that may be stored already, or needs a check of its tags.
 func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected portion) {
@@ -48,7 +52,7 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 			decoded.Add(record.MeasureMutation(pending.layout.makeDescription(), columnCount))
 		}
 		sizeBytes := selected.sizeBytes + pending.sizeBytes
-		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
+		costBytes := getCostBytes(sizeBytes, decoded)
 		repeatsMutation := pending.request != nil && !order.addMutation(pending.request)
 		if index > 0 && (costBytes > maxCostBytes || pending.isOmitted() || repeatsMutation || pending.needsTagCheck() || pending.startsPortion) {
 			break
@@ -173,7 +177,10 @@ func (s *session) retryAppend(ctx context.Context) error {
 func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
 	next := selectPortion(s.pending, s.sequencer.window.GetPortionBytes())
 	sizeBytes, receivedAt, isLive := next.sizeBytes, s.receivedAt, next.mutations[len(next.mutations)-1].liveTime != 0
-	s.source.flow.IsLive = isLive
+	s.source.flow.LiveBytesPerSecond = 0
+	if isLive {
+		s.source.flow.LiveBytesPerSecond = s.liveRate.getBytesPerSecond()
+	}
 	progressed, err = s.sequencer.appendPortion(next, s.source, func(journaled []writebuffer.Mutation, granted admission.Grant) func() {
 		for index := range journaled {
 			journaled[index].IsLive = isLive

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
@@ -110,6 +111,7 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 	s.window = config.Admission.NewWindow(admission.WindowConfig{
 		MaxBytes:       protocol.MaxWindowBytes,
 		GetWriterCount: func() int64 { return config.Journal.GetUsage().GetWriterCount() },
+		GetPathDelay:   func() time.Duration { return config.Journal.GetPathDelay() },
 	})
 	return s
 }

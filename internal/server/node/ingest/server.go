@@ -48,6 +48,7 @@ type Journal interface {
 	SendAppended()
 	GetStall() (current, total time.Duration)
 	GetUsage() *pb.JournalUsage
+	GetPathDelay() time.Duration
 }
 
 // Dependencies connect a Server to the other components of its node. No function may block.

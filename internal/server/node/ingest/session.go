@@ -55,6 +55,7 @@ type session struct {
 	newestLiveTime int64
 	frameAges      cluster.RoundTripMeter
 	advancedAt     time.Time
+	liveRate       liveRateMeter
 
 	authorizer Authorizer
 	// isAwaitingAudit means that the audit log may lack a pending mutation.
@@ -81,6 +82,8 @@ type pendingMutation struct {
 	decoded    record.DecodedSize
 	// liveTime is the last timestamp if that is current, and otherwise zero.
 	liveTime int64
+	// liveSpan is the time from the first timestamp to liveTime.
+	liveSpan time.Duration
 	// awaitsTurn is set on a backfill until waitForBackfillTurn has admitted it.
 	awaitsTurn bool
 	number     uint64
@@ -221,6 +224,7 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 		return err
 	}
 	s.measureFrameAge(now, mutations)
+	s.liveRate.recordMutations(mutations)
 	if len(s.pending) == 0 {
 		s.pending, s.receivedAt = mutations, now
 		s.activityMeter.recordActivity(s.receivedAt, &s.activity)
@@ -337,14 +341,16 @@ func (s *session) validateMutation(now time.Time, validator *record.Validator, r
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
 	var liveTime int64
+	var liveSpan time.Duration
 	if pointCount > 0 && isLiveTime(now, validator.GetLastTime()) {
 		liveTime = validator.GetLastTime()
+		liveSpan = time.Unix(0, liveTime).Sub(time.Unix(0, validator.GetFirstTime()))
 	}
 	decoded := record.MeasureMutation(received, len(layout.ids))
 	return pendingMutation{
 		mutation: received, layout: layout, pointCount: pointCount, sizeBytes: int64(sizeBytes), decoded: decoded,
 		number: number, resend: resend, request: request, onlyAddsTags: onlyAddsTags, closingProducer: closingProducer,
-		liveTime: liveTime, awaitsTurn: pointCount >= minBackfillPoints && liveTime == 0,
+		liveTime: liveTime, liveSpan: liveSpan, awaitsTurn: pointCount >= minBackfillPoints && liveTime == 0,
 	}, nil
 }
 
