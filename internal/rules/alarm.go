@@ -16,7 +16,7 @@ const maxGap = 10 * time.Second
 
 // alarmState is the result of the samples of an alarm up to SampleTime.
 type alarmState struct {
-	// SampleTime is that of the last sample that counted. Earlier samples are ignored.
+	// SampleTime is that of the last sample that counted. A change of an earlier one needs a revision.
 	SampleTime int64 `json:"sample_time"`
 	// FlaggedTime is that of the latest flagged status word.
 	FlaggedTime int64 `json:"flagged_time,omitempty"`
@@ -25,23 +25,40 @@ type alarmState struct {
 	IsRaised       bool  `json:"is_raised,omitempty"`
 	// Condition is a hash of what the violation refers to. Release 0.5.0 stored none.
 	Condition uint64 `json:"condition,omitempty"`
+	// ConditionStart is the time from which samples count for a violation.
+	ConditionStart int64 `json:"condition_start,omitempty"`
+	// Definition is a hash of all that the history depends on, and HistoryStart the time from which that is complete.
+	Definition   uint64 `json:"definition,omitempty"`
+	HistoryStart int64  `json:"history_start,omitempty"`
 }
 
-// applyCondition ends a violation of another expression or threshold than that of alarm.
+// applyCondition ends a violation of another expression or threshold than that of alarm, and the history of another definition.
 func (s alarmState) applyCondition(alarm *instance) alarmState {
 	threshold := cmp.Or(alarm.rule.Below, alarm.rule.Above)
 	condition := xxhash.Sum64(fmt.Appendln(nil, alarm.fingerprint, alarm.rule.Below != nil, *threshold))
 	if s.Condition != 0 && s.Condition != condition {
-		s.ViolationStart = 0
+		s.ViolationStart, s.ConditionStart = 0, s.SampleTime+1
 	}
-	s.Condition = condition
+	definition := xxhash.Sum64(fmt.Appendln(nil, condition, *alarm.rule.Clear, alarm.rule.delay))
+	if s.Definition != definition {
+		s.HistoryStart = s.SampleTime + 1
+	}
+	s.Condition, s.Definition = condition, definition
 	return s
 }
 
-// transition is the sample at which an alarm is raised or cleared.
-type transition struct {
-	series.Point
-	isRaised bool
+// restartAfter returns a state for which only the samples after sampleTime count. Its history is empty.
+func (s alarmState) restartAfter(sampleTime int64) alarmState {
+	s.SampleTime, s.ConditionStart, s.HistoryStart, s.FlaggedTime, s.ViolationStart = sampleTime, sampleTime+1, sampleTime+1, 0, 0
+	return s
+}
+
+// getViolationSpan returns how far the samples extend that decide whether a violation has lasted for the delay.
+func (r *Rule) getViolationSpan() time.Duration {
+	if r.delay == 0 {
+		return 0
+	}
+	return r.delay + max(maxGap, r.delay)
 }
 
 // applySamples returns the next state. samples are the confirmed ones after SampleTime, and flaggedTimes the times of flagged words, both in order.

@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,51 +10,48 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	alarmInterval = 100 * time.Millisecond
-	// An alarm ignores samples whose times differ from this machine's clock by over maxClockOffset.
-	maxClockOffset = 10 * time.Minute
-	// A sample waits until it is at most maxSampleLead ahead of the clock, because the alarm then ignores the correct ones before it.
-	maxSampleLead = time.Second
 	// An alarm is stale if its last sample is older than staleAge.
 	staleAge = time.Minute
-	// An evaluation starts up to lookback before a change, because a query can see a status word before the subscription has reported it.
-	lookback = time.Second
 )
 
 // alarmRunner evaluates the alarms of a plan.
 //
-// Invariant: a state is published or saved only together with, or after, the events that have led to it.
+// Invariant: a state is saved only together with, or after, the events that have led to it.
 type alarmRunner struct {
 	*Engine
-	instances []*instance
-	outboxes  map[*Rule][]*outbox
+	instances            []*instance
+	outboxes             map[*Rule][]*outbox
+	staleLog, ignoredLog rate.Sometimes
+
 	// saveMutex keeps a checkpoint from replacing a newer state. It precedes mutex.
 	saveMutex sync.Mutex
-	staleLog  rate.Sometimes
+	saved     []savedAlarm
+	saveError error
 
 	mutex    sync.Mutex
 	progress []alarmProgress
 	feed     *feed
+	cursor   string
+	// unsavedEvents is by the index of the alarm.
+	unsavedEvents map[int][]event
 }
 
-type alarmProgress struct {
-	state, savedState alarmState
-	changed           intervalSet
-	flagged           *flaggedTimes
-	isRunning         bool
-	// reordering is the last one of the derived inputs.
-	reordering reordering
+func newAlarmRunner(e *Engine, instances []*instance) *alarmRunner {
+	return &alarmRunner{
+		Engine: e, instances: instances, feed: newFeed(instances, e.needsPlan), outboxes: map[*Rule][]*outbox{}, unsavedEvents: map[int][]event{},
+		staleLog: rate.Sometimes{Interval: staleAge}, ignoredLog: rate.Sometimes{Interval: staleAge},
+	}
 }
 
 func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
-	r := &alarmRunner{Engine: e, instances: instances, feed: newFeed(instances, e.needsPlan), outboxes: map[*Rule][]*outbox{}}
-	r.staleLog.Interval = staleAge
+	r := newAlarmRunner(e, instances)
 	group, ctx := errgroup.WithContext(ctx)
 	outboxes, err := e.openOutboxes(ctx, r.outboxes)
 	if err != nil {
@@ -71,87 +67,89 @@ func (e *Engine) runAlarms(ctx context.Context, instances []*instance) error {
 	return group.Wait()
 }
 
-// followInputs needs no cursor, because each alarm continues after its last sample.
 func (r *alarmRunner) followInputs(ctx context.Context) error {
-	subscription, err := r.feed.subscribe(ctx, r.connection, "")
+	checkpoint, err := r.loadCheckpoint(time.Now())
 	if err != nil {
 		return err
 	}
-	defer subscription.Close()
-	if err := r.loadStates(ctx); err != nil {
+	subscription, err := r.feed.subscribe(ctx, r.connection, checkpoint.Cursor)
+	if err == nil {
+		defer subscription.Close()
+		err = r.evaluateChanges(ctx, subscription, checkpoint)
+	}
+	if checkpoint.Cursor != "" && isRefusedCursor(err) {
+		return cmp.Or(r.state.save(map[string]any{alarmsKey: nil}, nil), err)
+	}
+	return err
+}
+
+func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.Subscription, checkpoint alarmCheckpoint) error {
+	r.cursor = subscription.StartCursor()
+	newIndexes, err := r.loadAlarms(checkpoint, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := r.restoreRaisedStates(ctx, newIndexes); err != nil {
+		return err
+	}
+	if err := r.saveProgress(true); err != nil {
 		return err
 	}
 	r.logger.Info("evaluating alarms", "count", len(r.instances))
 	ctx, fail := context.WithCancelCause(ctx)
-	nodeLanes := newLanes(r.connection, func(jobs []job) { r.runBatch(ctx, jobs, fail) })
+	runBatch := func(jobs []job) {
+		for _, group := range groupJobs(jobs) {
+			readError := readPoints(ctx, r.connection, group)
+			if readError != nil {
+				r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
+				task.System.Sleep(ctx, minRetryDelay)
+			}
+			if err := r.finishJobs(ctx, group, readError); err != nil {
+				fail(err)
+			}
+		}
+	}
+	liveLanes, revisionLanes := newLanes(r.connection, runBatch), newLanes(r.connection, runBatch)
 	var group sync.WaitGroup
 	group.Go(func() {
-		task.System.Repeat(ctx, alarmInterval, func() { nodeLanes.addJobs(r.takeJobs()) })
-		nodeLanes.group.Wait()
+		task.System.Repeat(ctx, alarmInterval, func() {
+			liveJobs, revisionJobs := r.takeJobs()
+			liveLanes.addJobs(liveJobs)
+			revisionLanes.addJobs(revisionJobs)
+		})
+		liveLanes.group.Wait()
+		revisionLanes.group.Wait()
 	})
 	group.Go(func() {
 		task.System.Repeat(ctx, checkpointInterval, func() {
-			if err := r.saveStates(); err != nil {
+			if err := r.saveProgress(true); err != nil {
 				fail(err)
 			}
 			r.reportStates(ctx)
 		})
 	})
-	fail(consumeChanges(ctx, subscription, func(batch series.ChangeBatch) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
-	}))
+	fail(consumeChanges(ctx, subscription, r.applyChanges))
 	group.Wait()
-	if err := r.saveStates(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
+	return cmp.Or(r.saveProgress(true), context.Cause(ctx))
 }
 
-// loadStates starts a new alarm now. If its stream shows that it is raised, only the local state was lost.
-func (r *alarmRunner) loadStates(ctx context.Context) error {
-	r.progress = make([]alarmProgress, len(r.instances))
-	var newIndexes []int
-	var newIDs []series.StreamID
-	now := time.Now().UnixNano()
-	for index, alarm := range r.instances {
-		progress := &r.progress[index]
-		progress.flagged = cmp.Or(r.state.flagged[alarm.output.ID], new(flaggedTimes))
-		r.state.flagged[alarm.output.ID] = progress.flagged
-		if err := r.state.loadRecord(alarm.output.ID.String(), &progress.savedState); err != nil {
-			return err
-		}
-		if progress.state = progress.savedState.applyCondition(alarm); progress.state.SampleTime == 0 {
-			progress.state.SampleTime = now
-			newIndexes, newIDs = append(newIndexes, index), append(newIDs, alarm.output.ID)
-		}
-		progress.changed.add(series.Interval{Start: min(progress.state.SampleTime, now), End: r.findInputsEnd(index)})
-	}
-	points, err := r.connection.Latest(ctx, newIDs)
-	if err != nil {
-		return err
-	}
-	for offset, point := range points {
-		r.progress[newIndexes[offset]].state.IsRaised = point != nil && point.Value == 1
-	}
-	return r.saveStates()
-}
-
-// findInputsEnd returns the end of the points that precede the subscription.
-func (r *alarmRunner) findInputsEnd(index int) int64 {
-	end := series.MinTime
-	for _, read := range r.feed.instanceTails[index] {
-		end = max(end, read.start)
-	}
-	return end
+func (r *alarmRunner) applyChanges(batch series.ChangeBatch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
+	r.cursor = batch.Cursor
 }
 
 // reportStates reveals the alarms that cannot fire, which have no error of their own.
 func (r *alarmRunner) reportStates(ctx context.Context) {
 	counts, staleStart, example := map[string]float64{raisedState: 0, clearedState: 0, staleState: 0}, time.Now().Add(-staleAge).UnixNano(), ""
+	ignoredExample := ""
 	r.mutex.Lock()
-	for index, progress := range r.progress {
+	for index := range r.progress {
+		progress := &r.progress[index]
+		if progress.hasIgnoredChange {
+			progress.hasIgnoredChange, ignoredExample = false, progress.alarm.output.Name
+		}
 		counts[formatState(progress.state.IsRaised)]++
 		if progress.state.SampleTime < staleStart {
 			counts[staleState]++
@@ -162,6 +160,11 @@ func (r *alarmRunner) reportStates(ctx context.Context) {
 	for state, count := range counts {
 		alarmGauge.WithLabelValues(state).Set(count)
 	}
+	if ignoredExample != "" {
+		r.ignoredLog.Do(func() {
+			r.logger.Warn("alarms have ignored samples that are too old; the query excursions finds their events", "example", ignoredExample)
+		})
+	}
 	if example != "" && ctx.Err() == nil {
 		r.staleLog.Do(func() {
 			r.logger.Warn("alarms have had no valid sample for a minute; check the devices, their status words and the clocks", "count", counts[staleState], "example", example)
@@ -169,21 +172,7 @@ func (r *alarmRunner) reportStates(ctx context.Context) {
 	}
 }
 
-func (r *alarmRunner) saveStates() error {
-	r.saveMutex.Lock()
-	defer r.saveMutex.Unlock()
-	records := map[string]any{}
-	r.mutex.Lock()
-	for index := range r.progress {
-		if progress := &r.progress[index]; progress.state != progress.savedState {
-			records[r.instances[index].output.ID.String()], progress.savedState = progress.state, progress.state
-		}
-	}
-	r.mutex.Unlock()
-	return r.state.save(records, nil)
-}
-
-func (r *alarmRunner) takeJobs() (jobs []job) {
+func (r *alarmRunner) takeJobs() (liveJobs, revisionJobs []job) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -192,127 +181,79 @@ func (r *alarmRunner) takeJobs() (jobs []job) {
 			r.hasOutdatedAlarm.Store(true)
 			continue
 		}
-		progress, completeEnd := &r.progress[index], series.EndOfTime
-		if upstreamIDs := r.instances[index].upstreamIDs; len(upstreamIDs) > 0 && !progress.isRunning {
-			completeEnd = progress.followUpstream(r.derived.Load().describeOutputs(upstreamIDs, progress.getRelevantStart(now)))
+		progress := &r.progress[index]
+		if interval, isLive, exists := progress.takeRevisionJob(now); exists {
+			if taken := (job{index: index, instance: progress.alarm, interval: interval, revision: progress.revision, isLive: isLive}); isLive {
+				liveJobs = append(liveJobs, taken)
+			} else {
+				revisionJobs = append(revisionJobs, taken)
+			}
 		}
-		if interval, exists := progress.takeInterval(now, completeEnd); exists {
+		if interval, exists := progress.takeInterval(now); exists {
 			taken := r.feed.newJob(index, interval)
-			if max(interval.Start, progress.state.SampleTime+1) < progress.reordering.end {
-				taken.points = nil
+			if taken.isLive = true; taken.points == nil { // A query can complete earlier samples with points that the subscription has yet to report.
+				taken.interval.Start = max(progress.state.SampleTime+1, interval.Start-int64(maxJobSpan))
 			}
-			jobs = append(jobs, taken)
+			liveJobs = append(liveJobs, taken)
 		}
 	}
-	return jobs
+	return liveJobs, revisionJobs
 }
 
-// followUpstream returns the time from which a derived input can lack points. The subscription can have delivered
-// later points and not yet those of a reordering, so those need a query.
-func (progress *alarmProgress) followUpstream(pendingStart int64, last reordering) (completeEnd int64) {
-	if last.number > progress.reordering.number {
-		progress.reordering = last
-		progress.changed.add(series.Interval{Start: progress.state.SampleTime + 1, End: last.end})
-	}
-	return pendingStart
-}
-
-func (progress *alarmProgress) getRelevantStart(now time.Time) int64 {
-	return max(progress.state.SampleTime+1, now.Add(-maxClockOffset).UnixNano())
-}
-
-// takeInterval returns the earliest changed interval that follows the last sample, and precedes completeEnd.
-func (progress *alarmProgress) takeInterval(now time.Time, completeEnd int64) (_ series.Interval, exists bool) {
-	if len(progress.changed) == 0 || progress.isRunning {
-		return series.Interval{}, false
-	}
-	dueEnd := now.Add(maxSampleLead).UnixNano()
-	if progress.state.SampleTime > dueEnd+int64(maxSampleLead) { // The clock has stepped back.
-		progress.state = alarmState{SampleTime: now.Add(-lookback).UnixNano(), IsRaised: progress.state.IsRaised, Condition: progress.state.Condition}
-	}
-	dueEnd = min(dueEnd, completeEnd)
-	relevant := series.Interval{Start: progress.getRelevantStart(now), End: now.Add(maxClockOffset).UnixNano()}
-	for len(progress.changed) > 0 {
-		first := intersectIntervals(progress.changed[0], relevant)
-		if first.Start >= first.End {
-			progress.changed = slices.Delete(progress.changed, 0, 1)
-			continue
-		}
-		if first.Start >= dueEnd {
-			break
-		}
-		taken := series.Interval{Start: max(relevant.Start, first.Start-int64(lookback))}
-		if taken.End = min(first.End, dueEnd, taken.Start+int64(maxJobSpan)); taken.End == first.End {
-			progress.changed = slices.Delete(progress.changed, 0, 1)
-		} else {
-			progress.changed[0] = series.Interval{Start: taken.End, End: first.End}
-		}
-		progress.isRunning = true
-		return taken, true
-	}
-	return series.Interval{}, false
-}
-
-func (r *alarmRunner) runBatch(ctx context.Context, jobs []job, fail func(error)) {
-	for _, group := range groupJobs(jobs) {
-		readError := readPoints(ctx, r.connection, group)
-		if readError != nil {
-			r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
-			task.System.Sleep(ctx, minRetryDelay)
-		} else if err := r.evaluateGroup(ctx, group); err != nil {
-			fail(err)
-		}
-		r.mutex.Lock()
-		for _, ended := range group {
-			if r.progress[ended.index].isRunning = false; readError != nil {
-				r.progress[ended.index].changed.add(ended.interval)
-			}
-		}
-		r.mutex.Unlock()
-	}
-}
-
-// evaluateGroup returns only a failure of the state. Only the job of an alarm changes its state, so that is read without the mutex.
-func (r *alarmRunner) evaluateGroup(ctx context.Context, jobs []job) error {
-	states, records, events := make([]alarmState, len(jobs)), map[string]any{}, map[string][]event{}
-	var filled []*outbox
+// finishJobs applies the points of jobs, unless readError is set. It returns only a failure of the state.
+func (r *alarmRunner) finishJobs(ctx context.Context, jobs []job, readError error) error {
+	hasEvents := false
 	for offset := range jobs {
-		current, alarm := &jobs[offset], jobs[offset].instance
-		samples, err := current.evaluate(current.interval)
-		if err != nil {
-			r.reportFailure(ctx, "an alarm has no samples", err)
+		if readError != nil {
+			r.retryJob(&jobs[offset])
+		} else {
+			hasEvents = r.evaluateJob(ctx, &jobs[offset]) || hasEvents
 		}
-		var transitions []transition
-		progress := &r.progress[current.index]
-		samples = selectPoints(samples, current.checkStatusWords(samples.Times, *progress.flagged))
-		for _, id := range alarm.statusIDs {
-			relevantStart := max(progress.state.SampleTime-int64(lookback), current.interval.Start-2*int64(maxClockOffset))
-			progress.flagged.addWords(current.getPoints(id, current.interval), relevantStart)
-		}
-		states[offset], transitions = progress.state.applySamples(alarm.rule, samples, current.listFlaggedTimes())
-		for _, change := range transitions {
-			records[alarm.output.ID.String()] = states[offset]
-			for _, target := range r.outboxes[alarm.rule] {
-				events[target.queue], filled = append(events[target.queue], newEvent(alarm, change)), append(filled, target)
-			}
-		}
+		jobs[offset].points = nil
 	}
-	if len(records) > 0 {
-		r.saveMutex.Lock()
-		defer r.saveMutex.Unlock()
-		if err := r.state.save(records, events); err != nil {
-			return err
-		}
+	if !hasEvents {
+		return nil
 	}
-	for _, target := range filled {
-		target.hasEvents.Notify()
-	}
+	return r.saveProgress(false)
+}
+
+func (r *alarmRunner) retryJob(failed *job) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for offset, current := range jobs {
-		r.progress[current.index].state = states[offset]
+	progress := &r.progress[failed.index]
+	if failed.revision == nil {
+		progress.changed.add(progress.liveJob)
+	} else if failed.revision == progress.revision {
+		progress.cancelRevision(time.Now())
 	}
-	return nil
+	if failed.isLive {
+		progress.liveJob = series.Interval{}
+	}
+}
+
+func (r *alarmRunner) evaluateJob(ctx context.Context, current *job) (hasEvents bool) {
+	samples, err := current.evaluate(current.interval)
+	if err != nil {
+		r.reportFailure(ctx, "an alarm has no samples", err)
+	}
+	samples = selectPoints(samples, current.checkStatusWords(samples.Times, nil))
+	flaggedTimes := current.listFlaggedTimes()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	progress, now := &r.progress[current.index], time.Now()
+	var events []event
+	if samples = progress.selectUnflaggedSamples(current, samples, now); current.revision == nil {
+		events = progress.applyLiveSamples(samples, flaggedTimes, now)
+	} else if current.revision == progress.revision {
+		events = progress.applyRevisedSamples(current, samples, flaggedTimes, now)
+	}
+	if current.isLive {
+		progress.liveJob = series.Interval{}
+	}
+	if len(events) > 0 {
+		r.unsavedEvents[current.index] = append(r.unsavedEvents[current.index], events...)
+	}
+	return len(events) > 0
 }
 
 // selectPoints keeps the points for which isKept is set. It modifies points.
@@ -337,19 +278,4 @@ func (j *job) listFlaggedTimes() (times []int64) {
 	}
 	slices.Sort(times)
 	return times
-}
-
-func formatState(isRaised bool) string {
-	if isRaised {
-		return raisedState
-	}
-	return clearedState
-}
-
-func newEvent(alarm *instance, change transition) event {
-	state := formatState(change.isRaised)
-	return event{
-		ID: fmt.Sprintf("%s-%d-%s", alarm.output.ID, change.Time, state), Rule: alarm.rule.Name, Stream: alarm.output.Name, State: state,
-		Time: time.Unix(0, change.Time).UTC(), Value: textformat.AppendJSONFloat(nil, change.Value), Tags: alarm.output.Tags,
-	}
 }

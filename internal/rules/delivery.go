@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,26 +35,6 @@ const (
 
 // A redirect would turn the POST into a GET, whose success would drop the events.
 var webhookClient = &http.Client{Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-
-// event is a change of the state of an alarm, as the webhook receives it.
-type event struct {
-	// ID is the same in each repetition of the event.
-	ID     string `json:"id"`
-	Rule   string `json:"rule"`
-	Stream string `json:"stream"`
-	// State is raisedState or clearedState.
-	State string    `json:"state"`
-	Time  time.Time `json:"time"`
-	// Value is a number, or a string if it is infinite.
-	Value json.RawMessage   `json:"value"`
-	Tags  map[string]string `json:"tags"`
-}
-
-const (
-	raisedState  = "raised"
-	clearedState = "cleared"
-	staleState   = "stale" // Only in the metrics.
-)
 
 // outbox delivers the events of one durable queue in order, and at least once.
 type outbox struct {
@@ -153,7 +135,7 @@ func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.L
 
 // storeEvents repeats a refused write for each stream alone.
 func (e *Engine) storeEvents(ctx context.Context, writer *client.Writer, events []event) (refused []event, _ error) {
-	err := writeEvents(ctx, e.connection, writer, events)
+	err := e.writeEvents(ctx, writer, events)
 	if err == nil || ctx.Err() != nil || series.AsError(err).Retryable() {
 		return nil, err
 	}
@@ -162,7 +144,7 @@ func (e *Engine) storeEvents(ctx context.Context, writer *client.Writer, events 
 		byStream[stored.Stream] = append(byStream[stored.Stream], stored)
 	}
 	for name, ofStream := range byStream {
-		if err := writeEvents(ctx, e.connection, writer, ofStream); err != nil {
+		if err := e.writeEvents(ctx, writer, ofStream); err != nil {
 			e.reportFailure(ctx, "the cluster refuses the stream of an alarm, whose changes wait for a retry", fmt.Errorf("stream %q: %w", name, err))
 			refused = append(refused, ofStream...)
 		}
@@ -170,25 +152,62 @@ func (e *Engine) storeEvents(ctx context.Context, writer *client.Writer, events 
 	return refused, nil
 }
 
-func writeEvents(ctx context.Context, connection *client.Client, writer *client.Writer, events []event) error {
+// writeEvents replaces the point of a withdrawn change by the actual state before it deletes it, so that the stream is right without the scope delete too.
+func (e *Engine) writeEvents(ctx context.Context, writer *client.Writer, events []event) error {
+	type pointKey struct {
+		stream string
+		time   int64
+	}
 	var runs []client.Run
-	for _, stored := range events {
-		run := client.Run{Stream: connection.ResolveName(stored.Stream), Points: series.Points{Times: []int64{stored.Time.UnixNano()}, Values: []float64{0}}}
-		if run.Stream.Tags = stored.Tags; stored.State == raisedState {
+	isWithdrawn := map[pointKey]bool{}
+	for _, stored := range slices.Backward(events) {
+		key := pointKey{stored.Stream, stored.Time.UnixNano()}
+		if _, hasLaterEvent := isWithdrawn[key]; hasLaterEvent || stored.IsRestated {
+			continue
+		}
+		run := client.Run{Stream: e.connection.ResolveName(stored.Stream), Points: series.Points{Times: []int64{key.time}, Values: []float64{0}}}
+		if run.Stream.Tags = stored.Tags; cmp.Or(stored.ActualState, stored.State) == raisedState {
 			run.Points.Values[0] = 1
 		}
-		runs = append(runs, run)
+		runs, isWithdrawn[key] = append(runs, run), stored.ActualState != ""
 	}
+	if len(runs) == 0 {
+		return nil
+	}
+	slices.Reverse(runs)
 	ack, err := writer.Write(ctx, runs...)
+	if err == nil {
+		err = ack.Wait(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return ack.Wait(ctx)
+	var deletions []*client.Ack
+	for key, isDeleted := range isWithdrawn {
+		if isDeleted && err == nil {
+			if ack, err = writer.DeleteInterval(ctx, e.connection.ResolveName(key.stream), series.Interval{Start: key.time, End: key.time + 1}); err == nil {
+				deletions = append(deletions, ack)
+			}
+		}
+	}
+	for _, deletion := range deletions {
+		err = cmp.Or(err, deletion.Wait(ctx))
+	}
+	if series.HasCode(err, series.CodeForbidden) || series.HasCode(err, series.CodeInvalid) {
+		e.reportFailure(ctx, "the stream of an alarm keeps a point with the actual state in place of a withdrawn change", err)
+		return nil
+	}
+	return err
 }
 
 // postEvents returns errors without address, which can contain a secret. It removes the tags of a single event that is too large.
 func postEvents(parentContext context.Context, address string, events []event) error {
-	body, err := json.Marshal(map[string][]event{"alarms": events})
+	var document struct {
+		Alarms    []event `json:"alarms"`
+		Withdrawn []event `json:"withdrawn,omitempty"`
+	}
+	document.Alarms, document.Withdrawn = separateWithdrawals(events)
+	body, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}

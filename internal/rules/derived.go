@@ -38,8 +38,6 @@ type derivedRunner struct {
 	progress []derivedProgress
 	feed     *feed
 	cursor   string
-	// outputIndexes has the index of the instance of each output.
-	outputIndexes map[series.StreamID]int
 	// nextBacklogIndex gives the instances turns.
 	nextBacklogIndex int
 }
@@ -48,10 +46,6 @@ type derivedRunner struct {
 type derivedProgress struct {
 	// A lane takes the newest part of changed, and moves the rest to backlog. deferred moves there after statusTimeout.
 	changed, backlog, deferred intervalSet
-	// failed is the part of deferred whose jobs have failed.
-	failed intervalSet
-	// reordering describes the writes before outputEnd.
-	reordering reordering
 	// liveJob and backlogJob are empty unless that job is running.
 	liveJob, backlogJob series.Interval
 	// overlapped covers the live jobs that have run during the backlog job. The order of their writes is unknown.
@@ -60,8 +54,6 @@ type derivedProgress struct {
 	outputEnd int64
 	// deletedInputIDs has an element for each deletion of a whole input that the subscription has reported, until a job has recorded its expiry.
 	deletedInputIDs []series.StreamID
-	// evaluationMutex guards the buffers of the quantity.
-	evaluationMutex sync.Mutex
 }
 
 func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) error {
@@ -97,8 +89,8 @@ func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) e
 			err = r.followInputs(ctx, subscription)
 		}
 	}
-	if saved.Cursor != "" && (series.HasCode(err, series.CodeNotFound) || series.HasCode(err, series.CodeInvalid)) {
-		saved.Cursor = "" // It has expired, or belongs to another cluster. The next run compares everything.
+	if saved.Cursor != "" && isRefusedCursor(err) {
+		saved.Cursor = "" // The next run compares everything.
 		return cmp.Or(e.state.save(map[string]any{derivedKey: saved}, nil), err)
 	}
 	return err
@@ -142,7 +134,6 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 
 func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.Subscription) error {
 	r.logger.Info("computing derived streams", "count", len(r.instances))
-	defer r.publishProgress()()
 	ctx, fail := context.WithCancelCause(ctx)
 	nodeLanes := newLanes(r.connection, func(jobs []job) { r.runLiveBatch(ctx, jobs) })
 	var group sync.WaitGroup
@@ -218,7 +209,7 @@ func (r *derivedRunner) resumeDeferred() {
 	defer r.mutex.Unlock()
 	for index := range r.progress {
 		r.progress[index].backlog.add(r.progress[index].deferred...)
-		r.progress[index].deferred, r.progress[index].failed = nil, nil
+		r.progress[index].deferred = nil
 	}
 }
 
@@ -253,7 +244,6 @@ func (progress *derivedProgress) startLiveJob() (exists bool) {
 		progress.overlapped.add(progress.liveJob)
 	} else if exists { // What is deferred from now on can be missing from the read of this job.
 		progress.deferred.remove(progress.liveJob)
-		progress.failed.remove(progress.liveJob)
 	}
 	return exists
 }
@@ -303,7 +293,7 @@ func (r *derivedRunner) takeBacklogJobs() (jobs []job) {
 		index := r.nextBacklogIndex
 		progress := &r.progress[index]
 		if last := len(progress.backlog) - 1; last >= 0 && progress.backlogJob == (series.Interval{}) {
-			taken := selectUrgentPart(progress.backlog[last], time.Now())
+			taken := progress.backlog[last]
 			if cost += estimateCost(len(r.instances[index].readIDs), taken); measureInterval(taken) > uint64(maxBatchedSpan) {
 				if len(jobs) > 0 {
 					break
@@ -344,7 +334,6 @@ func (r *derivedRunner) finishBacklogJobs(ctx context.Context, jobs []job, readE
 func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readError error) (finish func() []series.Interval) {
 	unfinished, deletions, failures := make([]series.Interval, len(jobs)), make([]*client.Ack, len(jobs)), make([]error, len(jobs))
 	var runs []client.Run
-	reordered := make([]series.Interval, len(jobs))
 	differences := make([]difference, len(jobs))
 	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
 		current, found := &jobs[offset], &differences[offset]
@@ -362,9 +351,7 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 		}
 		if len(written.Times) > 0 {
 			runs = append(runs, client.Run{Stream: current.instance.output, Points: written})
-			r.mutex.Lock()
-			reordered[offset] = r.recordWrite(current.index, written.Times)
-			r.mutex.Unlock()
+			r.recordWrite(current.index, written.Times)
 		}
 		current.points = nil
 	}
@@ -380,15 +367,25 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 			if deletion != nil {
 				failures[offset] = deletion.Wait(ctx)
 			}
-			err := cmp.Or(groupError, failures[offset])
-			if err != nil {
+			if err := cmp.Or(groupError, failures[offset]); err != nil {
 				r.reportFailure(ctx, "a derived stream waits for a retry", err)
 				unfinished[offset] = jobs[offset].interval
+				r.mutex.Lock()
+				r.feed.tails[jobs[offset].instance.output.ID].ownWrites = nil
+				r.mutex.Unlock()
 			}
-			r.recordOutcome(jobs[offset], reordered[offset], err != nil)
 		}
 		return unfinished
 	}
+}
+
+// recordWrite precedes a write of the output of the instance with an index.
+func (r *derivedRunner) recordWrite(index int, times []int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	extent := series.Interval{Start: times[0], End: times[len(times)-1] + 1}
+	r.progress[index].outputEnd = max(r.progress[index].outputEnd, extent.End)
+	r.feed.tails[r.instances[index].output.ID].expectWrite(extent)
 }
 
 // difference has the stored and the computed points of a job. One deletion and a later write turn the former into the latter.
@@ -435,9 +432,6 @@ func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differen
 // computeExpected returns the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
 // It omits those whose status word may have expired, because they can be filler.
 func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expected series.Points, withheld series.Interval) {
-	progress := &r.progress[current.index]
-	progress.evaluationMutex.Lock()
-	defer progress.evaluationMutex.Unlock()
 	expected, err := current.evaluate(intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
 		r.reportFailure(ctx, "a derived stream cannot be computed, and keeps its points", err)

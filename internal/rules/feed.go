@@ -116,6 +116,15 @@ func (f *feed) subscribe(ctx context.Context, connection *client.Client, cursor 
 	return subscription, nil
 }
 
+// findInputsEnd returns the end of the points of the instance with an index that precede the subscription.
+func (f *feed) findInputsEnd(index int) int64 {
+	end := series.MinTime
+	for _, read := range f.instanceTails[index] {
+		end = max(end, read.start)
+	}
+	return end
+}
+
 func (f *feed) markOutdated(written *tail) {
 	for _, index := range written.outdated {
 		f.isOutdated[index] = true
@@ -125,6 +134,7 @@ func (f *feed) markOutdated(written *tail) {
 
 // applyChanges calls mark for each instance whose result changes can affect, with the times of that result.
 // An instance's own writes affect nothing, but any other change of its output must be repaired, such as an undo.
+// The deletion of a whole input ends an alarm, and withdraws none of its changes.
 func (f *feed) applyChanges(changes []series.Change, mark func(index int, interval series.Interval)) {
 	var intervals intervalSet
 	for offset := range changes {
@@ -134,7 +144,7 @@ func (f *feed) applyChanges(changes []series.Change, mark func(index int, interv
 			f.needsPlan.Notify()
 		}
 		markInstance := func(index int) {
-			if index >= 0 && index != previous {
+			if index >= 0 && index != previous && (change.Kind != series.StreamDeleted || !f.instances[index].rule.isAlarm()) {
 				for _, interval := range intervals {
 					mark(index, f.instances[index].addMargins(interval))
 				}

@@ -8,14 +8,17 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// Consecutive flagged words that are up to maxFlaggedStep apart share an interval.
-const maxFlaggedStep = 250 * time.Millisecond
+const (
+	// Consecutive flagged words that are up to maxFlaggedStep apart share an interval.
+	maxFlaggedStep      = 250 * time.Millisecond
+	maxFlaggedIntervals = 256
+)
 
 // flaggedTimes covers the times at which an alarm has seen a flagged word, with disjoint intervals in time order.
-// They stay flagged, because a correction replaces a word and its filler at different moments.
+// They stay flagged for correctionDelay after their words are replaced, because a correction replaces a word and its filler at different moments.
 type flaggedTimes []series.Interval
 
-// addWords adds the flagged ones of words, and forgets the intervals that end before start.
+// addWords adds the flagged ones of words, and forgets the intervals that end before start, and the oldest beyond maxFlaggedIntervals.
 func (f *flaggedTimes) addWords(words series.Points, start int64) {
 	intervals, followsFlag := *f, false
 	for index, wordTime := range words.Times {
@@ -36,8 +39,10 @@ func (f *flaggedTimes) addWords(words series.Points, start int64) {
 			kept = append(kept, interval)
 		}
 	}
-	*f = kept
+	*f = kept[max(0, len(kept)-maxFlaggedIntervals):]
 }
+
+func (f *flaggedTimes) remove(removed series.Interval) { (*intervalSet)(f).remove(removed) }
 
 func (f flaggedTimes) contains(wordTime int64) bool {
 	index, _ := slices.BinarySearchFunc(f, wordTime+1, func(interval series.Interval, end int64) int { return cmp.Compare(interval.End, end) })

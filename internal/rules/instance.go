@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/query/quantity"
@@ -21,15 +22,18 @@ type instance struct {
 
 	// The other fields are set if the expression has compiled.
 	quantity *quantity.Quantity
-	// inputIDs has the streams of the expression. statusIDs has their status streams, and those of the inputs of a derived input.
+	// evaluationMutex guards the buffers of quantity.
+	evaluationMutex sync.Mutex
+	// upstream has the derived streams that an alarm depends on, each after its own inputs. The alarm computes their points itself,
+	// because they are stored later than their inputs, not in time order, and can have filler until its status word arrives.
+	upstream []*instance
+	// inputIDs has the streams of the expression, with each of upstream replaced by its inputs. statusIDs has their status streams.
 	inputIDs, statusIDs []series.StreamID
 	// statusTolerances has the most by which the time of a result can differ from that of its word in each status stream.
-	// upstreamTolerance is the highest of those that belong to a derived input.
+	// upstreamTolerance is the highest sum of the tolerances of the rules between the result and an input of upstream.
 	statusTolerances  map[series.StreamID]time.Duration
 	upstreamTolerance time.Duration
-	// upstreamIDs has the derived streams of the plan that the result depends on.
-	upstreamIDs []series.StreamID
-	// readIDs has the streams that an evaluation needs: those, and the output of a derived stream.
+	// readIDs has the streams that an evaluation needs: inputIDs, statusIDs, and the output of a derived stream.
 	readIDs []series.StreamID
 	// absentStatusIDs has the usual status stream of each input of an alarm, if it does not exist yet.
 	absentStatusIDs []series.StreamID
@@ -41,7 +45,11 @@ type instance struct {
 
 // addMargins returns the times of the samples that can affect the result in interval, or the reverse.
 func (i *instance) addMargins(interval series.Interval) series.Interval {
-	return widenInterval(interval, 3*max(i.rule.tolerance, i.upstreamTolerance))
+	return widenInterval(interval, 3*i.getTotalTolerance())
+}
+
+func (i *instance) getTotalTolerance() time.Duration {
+	return max(i.rule.tolerance, i.upstreamTolerance)
 }
 
 func (j *job) getPoints(id series.StreamID, interval series.Interval) series.Points {
@@ -55,14 +63,34 @@ func slicePoints(points series.Points, interval series.Interval) series.Points {
 }
 
 // evaluate returns what a query of the expression in interval would, if the stored points were those of j. An error
-// explains an empty result. The jobs of one instance must not call it concurrently.
+// explains an empty result.
 func (j *job) evaluate(interval series.Interval) (series.Points, error) {
-	i := j.instance
-	points, hasUnpairedInputs := i.quantity.EvaluatePoints(func(id series.StreamID) series.Points { return j.getPoints(id, i.addMargins(interval)) }, i.rule.tolerance)
+	computed := map[series.StreamID]series.Points{}
+	getPoints := func(id series.StreamID) series.Points {
+		if points, exists := computed[id]; exists {
+			return points
+		}
+		return j.getPoints(id, j.instance.addMargins(interval))
+	}
+	for _, derived := range j.instance.upstream {
+		points, err := derived.evaluateExpression(getPoints)
+		if err != nil {
+			return series.Points{}, err
+		}
+		computed[derived.output.ID] = slicePoints(points, derived.rule.getStoredInterval())
+	}
+	points, err := j.instance.evaluateExpression(getPoints)
+	return slicePoints(points, interval), err
+}
+
+func (i *instance) evaluateExpression(getPoints func(series.StreamID) series.Points) (series.Points, error) {
+	i.evaluationMutex.Lock()
+	defer i.evaluationMutex.Unlock()
+	points, hasUnpairedInputs := i.quantity.EvaluatePoints(getPoints, i.rule.tolerance)
 	if hasUnpairedInputs {
 		return series.Points{}, fmt.Errorf("rule %q: the streams of %s have no time in common; set a tolerance that pairs their samples", i.rule.Name, i.expression)
 	}
-	return slicePoints(points, interval), nil
+	return points, nil
 }
 
 // selectOutputNearInputs returns the stored points of the output for which each input still has a sample within maxTolerance.

@@ -80,23 +80,7 @@ func buildPlan(ctx context.Context, connection *client.Client, rules []Rule) (*p
 	// One call serves all instances, unless one has a problem. Then each needs its own, whose descriptions this call has mostly fetched.
 	hasStatuses := quantity.FindStatusStreams(ctx, p.catalog, quantities, false) == nil
 	err := p.filterInstances(ctx, func(ctx context.Context, planned *instance) error { return p.assignStatuses(ctx, planned, hasStatuses) })
-	p.assignUpstreamIDs()
 	return &p.plan, err
-}
-
-func (p *plan) assignUpstreamIDs() {
-	derived := map[series.StreamID]*instance{}
-	for _, planned := range p.instances {
-		for _, id := range planned.inputIDs {
-			if writer := derived[id]; writer != nil {
-				planned.upstreamIDs = append(append(planned.upstreamIDs, id), writer.upstreamIDs...)
-			}
-		}
-		slices.SortFunc(planned.upstreamIDs, func(first, second series.StreamID) int { return slices.Compare(first[:], second[:]) })
-		if planned.upstreamIDs = slices.Compact(planned.upstreamIDs); !planned.rule.isAlarm() {
-			derived[planned.output.ID] = planned
-		}
-	}
 }
 
 func (p *planner) addInstances(ctx context.Context, rule *Rule) error {
@@ -272,13 +256,20 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 	}
 	digest := xxhash.New()
 	fmt.Fprintln(digest, planned.expression, planned.rule.tolerance, planned.rule.start)
-	for _, id := range planned.inputIDs {
-		// A derived stream can have filler until its status word arrives, and an alarm must not use that.
-		if writer := p.writers[id]; writer != nil && planned.rule.isAlarm() {
-			p.addUpstreamStatuses(planned, writer, planned.rule.tolerance)
+	if planned.rule.isAlarm() {
+		expressionIDs := planned.inputIDs
+		planned.inputIDs = nil
+		p.addAlarmInputs(planned, expressionIDs, planned.rule.tolerance)
+		for _, derived := range planned.upstream {
+			fmt.Fprintln(digest, derived.fingerprint)
+			for _, key := range relevantTags {
+				fmt.Fprintln(digest, p.catalog.streams[derived.output.ID].Tags[key])
+			}
 		}
+	}
+	for _, id := range planned.inputIDs {
 		input := p.catalog.streams[id]
-		statusID := p.connection.ResolveName(selection.GetDevicePrefix(*input) + "status").ID
+		statusID := p.catalog.ResolveName(selection.GetDevicePrefix(*input) + "status").ID
 		if status, wasSearched := p.catalog.streams[statusID]; planned.rule.isAlarm() && wasSearched && status == nil && input.Tags["status_stream"] == "" {
 			planned.absentStatusIDs = append(planned.absentStatusIDs, statusID)
 		}
@@ -299,21 +290,27 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 	return nil
 }
 
-// addUpstreamStatuses gives alarm the status streams that the output of upstream depends on. tolerance is the sum of those of the rules in between.
-func (p *planner) addUpstreamStatuses(alarm, upstream *instance, tolerance time.Duration) {
-	if upstream.rule.isAlarm() {
-		return
-	}
-	tolerance += upstream.rule.tolerance
-	for _, id := range upstream.statusIDs {
-		if !slices.Contains(alarm.statusIDs, id) {
-			alarm.statusIDs = append(alarm.statusIDs, id)
+// addAlarmInputs gives alarm the inputs ids, and for each derived stream among them its inputs and status streams. tolerance is the sum of those of the rules in between.
+func (p *planner) addAlarmInputs(alarm *instance, ids []series.StreamID, tolerance time.Duration) {
+	for _, id := range ids {
+		derived := p.writers[id]
+		if derived == nil || derived.rule.isAlarm() || derived.readIDs == nil { // The plan omits an instance without readIDs.
+			alarm.inputIDs = appendUnique(alarm.inputIDs, id)
+			continue
 		}
-		alarm.statusTolerances[id], alarm.upstreamTolerance = max(alarm.statusTolerances[id], tolerance), max(alarm.upstreamTolerance, tolerance)
-	}
-	for _, id := range upstream.inputIDs {
-		if writer := p.writers[id]; writer != nil {
-			p.addUpstreamStatuses(alarm, writer, tolerance)
+		total := tolerance + derived.rule.tolerance
+		alarm.upstreamTolerance = max(alarm.upstreamTolerance, total)
+		for _, statusID := range derived.statusIDs {
+			alarm.statusIDs, alarm.statusTolerances[statusID] = appendUnique(alarm.statusIDs, statusID), max(alarm.statusTolerances[statusID], total)
 		}
+		p.addAlarmInputs(alarm, derived.inputIDs, total)
+		alarm.upstream = appendUnique(alarm.upstream, derived)
 	}
+}
+
+func appendUnique[T comparable](elements []T, added T) []T {
+	if slices.Contains(elements, added) {
+		return elements
+	}
+	return append(elements, added)
 }

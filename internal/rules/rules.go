@@ -43,9 +43,6 @@ type Engine struct {
 	needsPlan task.Signal
 	// hasOutdatedAlarm makes the next plan replace the current one, even if they are equivalent.
 	hasOutdatedAlarm atomic.Bool
-	// derived is nil unless a runner knows the pending intervals of the derived streams. reorderCount numbers their reorderings.
-	derived      atomic.Pointer[derivedRunner]
-	reorderCount atomic.Uint64
 
 	failureLogs sync.Map // From message to *rate.Sometimes.
 }
@@ -127,6 +124,11 @@ func (e *Engine) reportFailure(ctx context.Context, message string, err error) {
 		limiter, _ := e.failureLogs.LoadOrStore(message, &rate.Sometimes{Interval: failureLogInterval})
 		limiter.(*rate.Sometimes).Do(func() { e.logger.Error(message, "error", err) })
 	}
+}
+
+// isRefusedCursor reports whether err can mean that a cursor has expired, or belongs to another cluster.
+func isRefusedCursor(err error) bool {
+	return series.HasCode(err, series.CodeNotFound) || series.HasCode(err, series.CodeInvalid)
 }
 
 // consumeChanges passes each batch of subscription to apply, and returns the error that ends it.

@@ -307,16 +307,16 @@ func TestDamagedPageKeepsTheEventsOfOtherPages(t *testing.T) {
 func TestAlarmWithWrongClock(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	newProgress := func(lastSample, changed time.Time) *alarmProgress {
-		return &alarmProgress{state: alarmState{SampleTime: lastSample.UnixNano()}, changed: intervalSet{{Start: changed.UnixNano(), End: changed.UnixNano() + 1}}}
+		return &alarmProgress{alarm: &instance{rule: &Rule{}}, state: alarmState{SampleTime: lastSample.UnixNano()}, changed: intervalSet{{Start: changed.UnixNano(), End: changed.UnixNano() + 1}}}
 	}
-	taken, _ := newProgress(now.Add(time.Hour), now).takeInterval(now, series.EndOfTime)
+	taken, _ := newProgress(now.Add(time.Hour), now).takeInterval(now)
 	assert.Equal(t, now.UnixNano()+1, taken.End, "after a step back of the clock")
 
 	taiTime := now.Add(37 * time.Second)
 	progress := newProgress(now, taiTime)
-	_, exists := progress.takeInterval(now, series.EndOfTime)
+	_, exists := progress.takeInterval(now)
 	assert.False(t, exists)
-	taken, _ = progress.takeInterval(taiTime, series.EndOfTime)
+	taken, _ = progress.takeInterval(taiTime)
 	assert.Equal(t, taiTime.UnixNano()+1, taken.End, "a sample that was ahead of the clock")
 }
 

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -28,7 +29,8 @@ const (
 	checksumBytes = 8
 	recordBucket  = "records"
 	lockTimeout   = time.Second
-	// The keys of records, other than the IDs of alarm streams.
+	// The keys of records, other than those that start with the ID of an alarm's stream.
+	alarmsKey  = "alarms"
 	versionKey = "version"
 	derivedKey = "derived"
 )
@@ -36,10 +38,8 @@ const (
 // State is the durable state of the rules. docs/internals/formats/rules-state.md describes it. Its methods are safe for concurrent use.
 type State struct {
 	database *bbolt.DB
-	// These are only in memory, and outlast a new plan or a reload. Only runAlarms uses them.
-	// webhooks has the last address of each queue, which can contain a secret, and flagged is by the ID of an alarm's stream.
+	// webhooks has the last address of each queue, which can contain a secret. It is only in memory, and outlasts a new plan or a reload. Only runAlarms uses it.
 	webhooks map[string]string
-	flagged  map[series.StreamID]*flaggedTimes
 }
 
 // OpenState opens or creates the state in directory, and locks it. It renames a damaged file and starts with only its intact undelivered alarms, so that the alarms still run.
@@ -66,7 +66,7 @@ func OpenState(directory string, logger *slog.Logger) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, version := &State{database, map[string]string{}, map[series.StreamID]*flaggedTimes{}}, stateVersion
+	s, version := &State{database, map[string]string{}}, stateVersion
 	if err = s.loadRecord(versionKey, &version); err == nil && version != stateVersion {
 		err = fmt.Errorf("%s has version %d, expected %d", database.Path(), version, stateVersion)
 	}
@@ -148,7 +148,22 @@ func (s *State) loadRecord(key string, target any) error {
 	})
 }
 
-// save replaces records, and appends events to the queues with those names, in one durable transaction.
+// listRecords returns the records whose keys start with prefix, in the order of their keys.
+func listRecords[T any](s *State, prefix string) (records []T, _ error) {
+	err := s.database.View(func(transaction *bbolt.Tx) error {
+		cursor := transaction.Bucket([]byte(recordBucket)).Cursor()
+		for key, value := cursor.Seek([]byte(prefix)); bytes.HasPrefix(key, []byte(prefix)); key, value = cursor.Next() {
+			records = append(records, *new(T))
+			if err := json.Unmarshal(value[checksumBytes:], &records[len(records)-1]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return records, err
+}
+
+// save replaces records, deletes those that are nil, and appends events to the queues with those names, in one durable transaction.
 func (s *State) save(records map[string]any, events map[string][]event) error {
 	err := s.database.Update(func(transaction *bbolt.Tx) error {
 		for key, record := range records {
@@ -176,6 +191,9 @@ func putRecord(transaction *bbolt.Tx, bucketName string, key []byte, record any)
 	bucket, err := transaction.CreateBucketIfNotExists([]byte(bucketName))
 	if err != nil {
 		return err
+	}
+	if record == nil {
+		return bucket.Delete(key)
 	}
 	if key == nil {
 		sequence, err := bucket.NextSequence()

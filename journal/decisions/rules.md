@@ -31,7 +31,7 @@ streams of the range. More workers for the backlog (16 instead of 4) therefore m
 ## Alarms
 
 A change and the alarm's state are one bbolt transaction, and each rule has a queue for its stream and one for its webhook. The alarm's stream cannot be the queue, because it lacks the value,
-and the webhook would wait for its node. An alarm moves only forward: correcting it for late data would have to withdraw what a webhook has received.
+and the webhook would wait for its node. At first an alarm moved only forward. [Revisions](alarm-revisions.md) have replaced that.
 A sample in the future would make it ignore all correct ones until then. Ignoring samples over 10 s ahead left both failures: one sample 9 s ahead hid 9 s of correct ones,
 and a device on TAI, which is 37 s ahead, never raised an alarm. A sample now waits until it is at most 1 s ahead. The cost is a late alarm if the machine's clock is slow.
 

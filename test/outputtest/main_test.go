@@ -36,14 +36,14 @@ func TestOutputs(t *testing.T) {
 	t.Run("alarms", f.testAlarms)
 	t.Run("missed", f.testMissedAlarms)
 	t.Run("replaced", f.testReplacedFiller)
-	t.Run("KnownIssueRestartForgetsFlags", f.testReplacedFillerAfterARestart)
+	t.Run("restarted", f.testReplacedFillerAfterARestart)
 	t.Run("newStatus", f.testNewStatusStream)
 	t.Run("downtime", f.testAlarmOnDerivedStreamAfterADowntime)
 	t.Run("paired", f.testAlarmOnPairedStream)
 	t.Run("threshold", f.testChangedThreshold)
 	t.Run("unsuitable", f.testUnsuitableDevices)
 	t.Run("foreign", f.testForeignChangesOfADerivedStream)
-	t.Run("KnownIssueLateSamples", f.testLateSamples)
+	t.Run("late", f.testLateSamples)
 	t.Run("renamed", f.testRenamedRule)
 	t.Run("duplicates", f.testDuplicateCollectors)
 	t.Run("ratio", f.testChangedRatio)
@@ -85,6 +85,7 @@ func (f *fixture) createTokens(t testing.TB) {
 	f.credentialFlags["import"], f.credentialFlags["collect"] = adminFlags, adminFlags
 	for command, grants := range map[string]string{
 		"publish": "--scope read --prefix recorded --prefix live",
+		"alarms":  "--scope read,write --prefix alarm --prefix alarms",
 		"rules":   "--scope read,write,delete --prefix derived --prefix alarm --prefix alarms --prefix refused",
 	} {
 		token, err := f.cluster.RunCommand(t.Context(), slices.Concat([]string{"token", "create", command, "--url", f.cluster.URL()}, strings.Fields(grants), adminFlags)...)

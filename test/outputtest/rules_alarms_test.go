@@ -3,16 +3,16 @@
 package outputtest
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/test/expectedfailure"
+	"github.com/phasordb/phasordb/series"
 )
 
 func formatAlarm(name, expression string, receiver *webhook, keys string) string {
@@ -134,23 +134,36 @@ func (f *fixture) testForeignChangesOfADerivedStream(t *testing.T) {
 	require.Error(t, rules.Wait())
 }
 
-// A collector sends the frames of an outage after its live ones.
+// A collector sends the frames of an outage after its live ones. The token of the second process cannot delete a withdrawn change.
 func (f *fixture) testLateSamples(t *testing.T) {
-	value, receiver := newStream("alarm/late/value"), startWebhook(t)
-	f.writePoints(t, value, []int64{1}, 60)
-	f.startCommand(t, "rules", writeFile(t, formatAlarm("late", `"alarm/late/value"`, receiver, "below = 59"))).waitForLog(t, "evaluating alarms")
-	start := time.Now().UnixNano()
-	f.writePoints(t, value, []int64{start + 3e6, start + 4e6}, 58, 60)
-	receiver.waitForEvents(t, "raised 58", "cleared 60")
-	f.writePoints(t, value, []int64{start + 1e6, start + 2e6}, 57, 60)
-	f.writePoints(t, value, []int64{start + 5e6}, 56)
-	hasValue := func(expected float64) bool {
-		return slices.ContainsFunc(receiver.listEvents(), func(event alarmEvent) bool { return event.Value == expected })
+	for token, expected := range map[string][]float64{"rules": {1, 0, 1}, "alarms": {1, 0, 1, 1}} {
+		name := "late-" + token
+		value, receiver, limited := newStream("alarm/"+name+"/value"), startWebhook(t), *f
+		limited.credentialFlags = map[string][]string{"rules": f.credentialFlags[token]}
+		f.writePoints(t, value, []int64{1}, 60)
+		path := writeFile(t, formatAlarm(name, strconv.Quote(value.Name), receiver, "below = 59"))
+		rules := limited.startCommand(t, "rules", path)
+		rules.waitForLog(t, "evaluating alarms")
+		start := time.Now().UnixNano()
+		f.writePoints(t, value, []int64{start + 5e6}, 56)
+		receiver.waitForEvents(t, "raised 56")
+
+		t.Log("a whole event, after which the receiver needs the present state again")
+		f.writePoints(t, value, []int64{start + 1e6, start + 2e6}, 57, 60)
+		receiver.waitForEvents(t, "raised 56", "raised 57", "cleared 60", "raised 56")
+
+		t.Log("the start of the present event, while the rules are stopped")
+		rules.terminate(t)
+		f.writePoints(t, value, []int64{start + 4e6}, 58)
+		limited.startCommand(t, "rules", path)
+		receiver.waitForEvents(t, "raised 56", "raised 57", "cleared 60", "raised 56", "raised 58")
+		require.True(t, receiver.isWithdrawn(receiver.listEvents()[0]))
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			actual, err := f.connection.Raw(t.Context(), series.IDFromName("alarms/"+name), series.AllTime)
+			require.NoError(c, err)
+			require.Equal(c, series.Points{Times: []int64{start + 1e6, start + 2e6, start + 4e6, start + 5e6}[:len(expected)], Values: expected}, actual)
+		}, waitTimeout, pollInterval)
+		f.writePoints(t, value, []int64{time.Now().UnixNano()}, 60)
+		f.waitForValues(t, "alarms/"+name, append(expected, 0)...)
 	}
-	require.Eventually(t, func() bool { return hasValue(56) }, waitTimeout, pollInterval)
-	var err error
-	if !hasValue(57) {
-		err = errors.New("the late sample has raised no alarm")
-	}
-	expectedfailure.RequireFailure(t, err, "raised no alarm")
 }

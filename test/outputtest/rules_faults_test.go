@@ -19,7 +19,6 @@ import (
 
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest/testport"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (f *fixture) waitForValues(t *testing.T, name string, expected ...float64) {
@@ -201,16 +200,7 @@ func (f *fixture) testReplacedFillerAfterARestart(t *testing.T) {
 	f.writePoints(t, status, []int64{now + 1, now + 2}, 0, 0)
 	f.writePoints(t, input, []int64{now + 2}, 60)
 	f.startCommand(t, "rules", path)
-	var err error
-	require.Eventually(t, func() bool {
-		events := hook.listEvents()
-		last := events[len(events)-1]
-		if last.State == "cleared" && last.Value != 60 {
-			err = fmt.Errorf("the filler %v has cleared the alarm", last.Value)
-		}
-		return last.State == "cleared"
-	}, waitTimeout, pollInterval)
-	expectedfailure.RequireFailure(t, err, "the filler 100 has cleared the alarm")
+	hook.waitForEvents(t, "raised 58", "cleared 60")
 }
 
 func (f *fixture) testRenamedRule(t *testing.T) {

@@ -209,13 +209,15 @@ type webhook struct {
 
 	mutex  sync.Mutex
 	events []alarmEvent
-	hasID  map[string]bool
+	// withdrawnIDs can have repetitions.
+	withdrawnIDs []string
+	hasID        map[string]bool
 }
 
 func startWebhook(t testing.TB) *webhook {
 	w := &webhook{hasID: map[string]bool{}}
 	w.Server = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		var body struct{ Alarms []alarmEvent }
+		var body struct{ Alarms, Withdrawn []alarmEvent }
 		if err := json.NewDecoder(request.Body).Decode(&body); err != nil || w.isFailing.Load() {
 			w.failureCount.Add(1)
 			http.Redirect(response, request, "/elsewhere", http.StatusFound)
@@ -223,6 +225,9 @@ func startWebhook(t testing.TB) *webhook {
 		}
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
+		for _, event := range body.Withdrawn {
+			w.withdrawnIDs = append(w.withdrawnIDs, event.ID)
+		}
 		for _, event := range body.Alarms {
 			if event.receivedAt = time.Now(); !w.hasID[event.ID] {
 				w.events, w.hasID[event.ID] = append(w.events, event), true
@@ -237,6 +242,12 @@ func (w *webhook) listEvents() []alarmEvent {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return slices.Clone(w.events)
+}
+
+func (w *webhook) isWithdrawn(event alarmEvent) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Contains(w.withdrawnIDs, event.ID)
 }
 
 func (w *webhook) waitForEvents(t *testing.T, expected ...string) {

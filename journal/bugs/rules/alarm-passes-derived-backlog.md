@@ -12,4 +12,6 @@ The first attempt raised 98 of 100. Reading showed two more gaps, which were clo
 
 **Cost.** An alarm waits while its derived input cannot be computed. It runs a query for each job while that has a backlog.
 
-**Test.** `TestAlarmWaitsForTheBacklogOfItsInputAndThenQueriesIt` and `TestOutputs/downtime`.
+That fix was incomplete, and has been [replaced](alarms-miss-reordered-samples.md).
+
+**Test.** `TestOutputs/downtime`.

@@ -1,0 +1,124 @@
+package rules
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// alarmCheckpoint covers the changes of inputs that the saved states can lack: the pending intervals of each alarm, and the changes that follow Cursor.
+type alarmCheckpoint struct {
+	Cursor  string                          `json:"cursor"`
+	Time    int64                           `json:"time"`
+	Pending map[series.StreamID]intervalSet `json:"pending"`
+}
+
+// savedAlarm is what the records of an alarm contain.
+type savedAlarm struct {
+	state   alarmState
+	history history
+	flagged flaggedTimes
+}
+
+func formatFlaggedKey(id series.StreamID) string { return id.String() + "/flagged" }
+
+// loadCheckpoint omits a cursor whose catch-up would delay the live samples for longer than their own evaluation does.
+func (r *alarmRunner) loadCheckpoint(now time.Time) (checkpoint alarmCheckpoint, _ error) {
+	err := r.state.loadRecord(alarmsKey, &checkpoint)
+	if checkpoint.Time < now.Add(-maxClockOffset).UnixNano() {
+		checkpoint = alarmCheckpoint{}
+	}
+	return checkpoint, err
+}
+
+// loadAlarms returns the indexes of the alarms without a record, which start at now. An alarm that checkpoint lacks revises its whole history.
+func (r *alarmRunner) loadAlarms(checkpoint alarmCheckpoint, now time.Time) (newIndexes []int, err error) {
+	r.progress, r.saved = make([]alarmProgress, len(r.instances)), make([]savedAlarm, len(r.instances))
+	for index, alarm := range r.instances {
+		id, saved := alarm.output.ID, &r.saved[index]
+		if err := r.state.loadRecord(id.String(), &saved.state); err != nil {
+			return nil, err
+		}
+		if err := r.state.loadRecord(formatFlaggedKey(id), &saved.flagged); err != nil {
+			return nil, err
+		}
+		if saved.history, err = loadHistory(r.state, id); err != nil {
+			return nil, err
+		}
+		progress := alarmProgress{alarm: alarm, state: saved.state.applyCondition(alarm), flagged: slices.Clone(saved.flagged)}
+		if saved.state.SampleTime == 0 {
+			progress.state, newIndexes = progress.state.restartAfter(now.UnixNano()), append(newIndexes, index)
+		} else if progress.state.Definition == saved.state.Definition {
+			progress.history = saved.history
+		}
+		pending, exists := checkpoint.Pending[id]
+		if !exists {
+			pending = intervalSet{{Start: max(progress.state.HistoryStart, now.Add(-maxRevisionAge).UnixNano()), End: progress.state.SampleTime + 1}}
+		}
+		progress.changed.add(pending...)
+		progress.changed.add(series.Interval{Start: min(progress.state.SampleTime+1, now.UnixNano()), End: r.feed.findInputsEnd(index)})
+		r.progress[index] = progress
+	}
+	return newIndexes, nil
+}
+
+// restoreRaisedStates raises each new alarm whose stream shows that it is raised, because only the local state was lost.
+func (r *alarmRunner) restoreRaisedStates(ctx context.Context, newIndexes []int) error {
+	var ids []series.StreamID
+	for _, index := range newIndexes {
+		ids = append(ids, r.instances[index].output.ID)
+	}
+	points, err := r.connection.Latest(ctx, ids)
+	for offset, point := range points {
+		r.progress[newIndexes[offset]].state.IsRaised = point != nil && point.Value == 1
+	}
+	return err
+}
+
+// saveProgress saves the unsaved events with the states of their alarms, or if isCheckpoint everything. After a failure, it saves nothing.
+func (r *alarmRunner) saveProgress(isCheckpoint bool) error {
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	records, events := map[string]any{}, map[string][]event{}
+	var filled []*outbox
+	r.mutex.Lock()
+	for index, unsaved := range r.unsavedEvents {
+		r.addRecords(records, index)
+		for _, target := range r.outboxes[r.instances[index].rule] {
+			events[target.queue], filled = append(events[target.queue], unsaved...), append(filled, target)
+		}
+	}
+	clear(r.unsavedEvents)
+	if isCheckpoint {
+		checkpoint := alarmCheckpoint{Cursor: r.cursor, Time: time.Now().UnixNano(), Pending: map[series.StreamID]intervalSet{}}
+		for index, alarm := range r.instances {
+			r.addRecords(records, index)
+			checkpoint.Pending[alarm.output.ID] = r.progress[index].listPending()
+		}
+		records[alarmsKey] = checkpoint
+	}
+	r.mutex.Unlock()
+	if r.saveError == nil && len(records)+len(events) > 0 {
+		r.saveError = r.state.save(records, events)
+	}
+	for _, target := range filled {
+		target.hasEvents.Notify()
+	}
+	return r.saveError
+}
+
+// addRecords adds the changed records of the alarm with an index. It requires both mutexes.
+func (r *alarmRunner) addRecords(records map[string]any, index int) {
+	id, progress, saved := r.instances[index].output.ID, &r.progress[index], &r.saved[index]
+	if progress.state != saved.state {
+		records[id.String()], saved.state = progress.state, progress.state
+	}
+	if !slices.Equal(progress.flagged, saved.flagged) {
+		saved.flagged = slices.Clone(progress.flagged)
+		records[formatFlaggedKey(id)] = saved.flagged
+	}
+	addHistoryRecords(records, id, saved.history, progress.history)
+	saved.history = progress.history
+}

@@ -1,0 +1,73 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxHistoryLength limits the transitions of an alarm that a revision can withdraw.
+const maxHistoryLength = 4096
+
+// transition is the sample at which an alarm is raised or cleared.
+type transition struct {
+	series.Point
+	isRaised bool
+}
+
+// history has transitions in time order. They alternate, and their memory is never modified.
+type history []transition
+
+// findIndex returns the number of transitions before start.
+func (h history) findIndex(start int64) int {
+	index, _ := slices.BinarySearchFunc(h, start, func(element transition, start int64) int { return cmp.Compare(element.Time, start) })
+	return index
+}
+
+// subtract returns the transitions of h for which other has none with the same time and direction.
+func (h history) subtract(other history) (remaining history) {
+	next := 0
+	for _, element := range h {
+		for next < len(other) && other[next].Time < element.Time {
+			next++
+		}
+		if next == len(other) || other[next].Time != element.Time || other[next].isRaised != element.isRaised {
+			remaining = append(remaining, element)
+		}
+	}
+	return remaining
+}
+
+// transitionRecord has the bits of the value, because JSON has no infinity.
+type transitionRecord struct {
+	Time      int64  `json:"time"`
+	ValueBits uint64 `json:"value_bits"`
+	IsRaised  bool   `json:"is_raised,omitempty"`
+}
+
+func formatHistoryPrefix(id series.StreamID) string { return id.String() + "/changes/" }
+
+// addHistoryRecords adds the records that turn the saved history of the alarm with an ID into current.
+func addHistoryRecords(records map[string]any, id series.StreamID, saved, current history) {
+	if len(saved) == len(current) && (len(saved) == 0 || &saved[0] == &current[0]) {
+		return
+	}
+	formatKey := func(element transition) string { return fmt.Sprintf("%s%019d", formatHistoryPrefix(id), element.Time) }
+	for _, removed := range saved.subtract(current) {
+		records[formatKey(removed)] = nil
+	}
+	for _, added := range current.subtract(saved) {
+		records[formatKey(added)] = transitionRecord{added.Time, math.Float64bits(added.Value), added.isRaised}
+	}
+}
+
+func loadHistory(state *State, id series.StreamID) (loaded history, _ error) {
+	records, err := listRecords[transitionRecord](state, formatHistoryPrefix(id))
+	for _, record := range records {
+		loaded = append(loaded, transition{series.Point{Time: record.Time, Value: math.Float64frombits(record.ValueBits)}, record.IsRaised})
+	}
+	return loaded, err
+}
