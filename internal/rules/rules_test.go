@@ -211,7 +211,7 @@ func TestQueueSurvivesReopening(t *testing.T) {
 }
 
 func TestDamagedState(t *testing.T) {
-	path, events := filepath.Join(t.TempDir(), stateFileName), slices.Repeat([]event{{ID: "id", Value: []byte("59.5")}}, 60)
+	path, events := filepath.Join(t.TempDir(), stateFileName), slices.Repeat([]event{{ID: "id", Rule: "r", Value: []byte("59.5")}}, 60)
 	state, err := OpenState(filepath.Dir(path), discardingLogger)
 	require.NoError(t, err)
 	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
@@ -247,7 +247,7 @@ func TestDamagedStateKeepsIntactEvents(t *testing.T) {
 	path := filepath.Join(t.TempDir(), stateFileName)
 	state, err := OpenState(filepath.Dir(path), discardingLogger)
 	require.NoError(t, err)
-	events := []event{{ID: "delivered", Value: []byte("1")}, {ID: "first", Value: []byte("2")}, {ID: "damaged", Value: []byte("3")}, {ID: "last", Value: []byte("4")}}
+	events := []event{{ID: "delivered", Rule: "r", Value: []byte("1")}, {ID: "first", Rule: "r", Value: []byte("2")}, {ID: "damaged", Rule: "r", Value: []byte("3")}, {ID: "last", Rule: "r", Value: []byte("4")}}
 	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
 	require.NoError(t, state.removeEvents("webhook/r", 1))
 	require.NoError(t, state.Close())
@@ -267,10 +267,12 @@ func TestDamagedPageKeepsTheEventsOfOtherPages(t *testing.T) {
 	state, err := OpenState(filepath.Dir(path), discardingLogger)
 	require.NoError(t, err)
 	var events []event
-	for index := range pageSize / 50 {
-		events = append(events, event{ID: fmt.Sprintf("event-%04d", index), Value: []byte("1")})
+	for index := range pageSize / 25 {
+		events = append(events, event{ID: fmt.Sprintf("event-%04d", index), Rule: "r", Value: []byte("1")})
 	}
 	require.NoError(t, state.save(nil, map[string][]event{"webhook/r": events}))
+	require.NoError(t, state.removeEvents("webhook/r", len(events)/2)) // They remain in free pages.
+	events = events[len(events)/2:]
 	var pageTypes []string
 	require.NoError(t, state.database.View(func(transaction *bbolt.Tx) error {
 		for {
@@ -284,12 +286,12 @@ func TestDamagedPageKeepsTheEventsOfOtherPages(t *testing.T) {
 	require.NoError(t, state.Close())
 	intact, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Contains(t, pageTypes, "freelist")
+	require.Subset(t, pageTypes, []string{"freelist", "branch", "free"})
 	for index, pageType := range pageTypes {
 		content := slices.Clone(intact)
 		page := content[index*pageSize : (index+1)*pageSize]
 		expected := slices.DeleteFunc(slices.Clone(events), func(queued event) bool { return bytes.Contains(page, []byte(queued.ID)) })
-		if pageType != "freelist" && len(expected) == len(events) {
+		if pageType == "meta" || pageType == "free" {
 			continue
 		}
 		clear(page)

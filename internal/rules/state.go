@@ -104,8 +104,8 @@ func checkDatabase(path string) (err error) {
 	}
 	defer database.Close()
 	return database.View(func(transaction *bbolt.Tx) error {
-		if info, err := os.Stat(path); err != nil || info.Size() < transaction.Size() {
-			return cmp.Or(err, fmt.Errorf("the file is truncated, expected %d bytes", transaction.Size()))
+		if err := checkFileSize(path, transaction); err != nil {
+			return err
 		}
 		err := transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, value []byte) error {
@@ -121,6 +121,13 @@ func checkDatabase(path string) (err error) {
 		}
 		return err
 	})
+}
+
+func checkFileSize(path string, transaction *bbolt.Tx) error {
+	if info, err := os.Stat(path); err != nil || info.Size() < transaction.Size() {
+		return cmp.Or(err, fmt.Errorf("the file is truncated, expected %d bytes", transaction.Size()))
+	}
+	return nil
 }
 
 func hasChecksum(bucketName, key, value []byte) bool {
