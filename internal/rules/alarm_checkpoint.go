@@ -77,6 +77,26 @@ func (r *alarmRunner) restoreRaisedStates(ctx context.Context, newIndexes []int)
 	return err
 }
 
+// limitHistories makes the history of each alarm that checkpoint lacks start with the points of its inputs. A repair that gives up their catalog ends all cursors.
+func (r *alarmRunner) limitHistories(ctx context.Context, checkpoint alarmCheckpoint) error {
+	var ids []series.StreamID
+	var states []*alarmState
+	for index, alarm := range r.instances {
+		if _, exists := checkpoint.Pending[alarm.output.ID]; !exists {
+			ids, states = append(ids, alarm.inputIDs...), append(states, slices.Repeat([]*alarmState{&r.progress[index].state}, len(alarm.inputIDs))...)
+		}
+	}
+	points, err := r.connection.NewExecutor().Reader.FindNearestTimes(ctx, ids, series.MinTime, series.Forward)
+	for offset, point := range points {
+		start := states[offset].SampleTime + 1
+		if point != nil {
+			start = min(start, point.Time)
+		}
+		states[offset].HistoryStart = max(states[offset].HistoryStart, start)
+	}
+	return err
+}
+
 // saveProgress saves the unsaved events with the states of their alarms, or if isCheckpoint everything. After a failure, it saves nothing.
 func (r *alarmRunner) saveProgress(isCheckpoint bool) error {
 	r.saveMutex.Lock()

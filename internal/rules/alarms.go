@@ -92,6 +92,9 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 	if err := r.restoreRaisedStates(ctx, newIndexes); err != nil {
 		return err
 	}
+	if err := r.limitHistories(ctx, checkpoint); err != nil {
+		return err
+	}
 	if err := r.saveProgress(true); err != nil {
 		return err
 	}

@@ -52,8 +52,10 @@ type derivedProgress struct {
 	overlapped intervalSet
 	// outputEnd follows every point of the output that is stored or sent. A job that starts there has nothing to compare.
 	outputEnd int64
-	// deletedInputIDs has an element for each deletion of a whole input that the subscription has reported, until a job has recorded its expiry.
+	// deletedInputIDs has an element for each loss of all points of an input that the subscription has reported, or may have missed.
+	// They stay until a job has recorded the expiry of those inputs, or jobs of the backlog have searched all of unsearched for points that lack them.
 	deletedInputIDs []series.StreamID
+	unsearched      intervalSet
 }
 
 func (e *Engine) runDerivedStreams(ctx context.Context, instances []*instance) error {
@@ -101,8 +103,12 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 	var ids, outputIDs []series.StreamID
 	var owners []int
 	for index, planned := range r.instances {
-		r.progress[index].outputEnd, r.progress[index].deletedInputIDs = r.feed.tails[planned.output.ID].start, saved.Streams[planned.output.ID].DeletedInputIDs
-		if record := saved.Streams[planned.output.ID]; record.Fingerprint == planned.fingerprint && saved.Cursor != "" {
+		record := saved.Streams[planned.output.ID]
+		r.progress[index].outputEnd = r.feed.tails[planned.output.ID].start
+		if r.addDeletedInputs(index, record.DeletedInputIDs...); saved.Cursor == "" { // A repair that gives up a catalog can end the cursor.
+			r.addDeletedInputs(index, record.InputIDs...)
+		}
+		if record.Fingerprint == planned.fingerprint && saved.Cursor != "" {
 			r.progress[index].backlog.add(record.Pending...)
 		} else {
 			ids, owners = append(append(ids, planned.output.ID), planned.inputIDs...), append(owners, slices.Repeat([]int{index}, 1+len(planned.inputIDs))...)
@@ -173,12 +179,23 @@ func (r *derivedRunner) followInputs(ctx context.Context, subscription *client.S
 // recordDeletedInputs requires the mutex.
 func (r *derivedRunner) recordDeletedInputs(changes []series.Change) {
 	for _, change := range changes {
-		for column := 0; change.Kind == series.StreamDeleted && column < len(change.Streams); column++ {
+		for column := 0; deletesAllPoints(&change) && column < len(change.Streams); column++ {
 			if id := change.Streams[column].ID; r.feed.tails[id] != nil {
 				for _, index := range r.feed.tails[id].readers {
-					r.progress[index].deletedInputIDs = append(r.progress[index].deletedInputIDs, id)
+					r.addDeletedInputs(index, id)
 				}
 			}
+		}
+	}
+}
+
+// addDeletedInputs ignores those of ids that are no inputs of the instance with an index. It requires the mutex.
+func (r *derivedRunner) addDeletedInputs(index int, ids ...series.StreamID) {
+	progress, planned := &r.progress[index], r.instances[index]
+	for _, id := range ids {
+		if slices.Contains(planned.inputIDs, id) {
+			progress.deletedInputIDs, progress.unsearched = append(progress.deletedInputIDs, id), intervalSet{planned.rule.getStoredInterval()}
+			progress.backlog.add(progress.unsearched...)
 		}
 	}
 }
@@ -219,7 +236,7 @@ func (r *derivedRunner) takeLiveJobs() (jobs []job) {
 	for index := range r.progress {
 		if progress := &r.progress[index]; progress.startLiveJob() {
 			taken := r.feed.newJob(index, progress.liveJob)
-			if taken.interval.Start < progress.outputEnd {
+			if taken.isLive = true; taken.interval.Start < progress.outputEnd {
 				taken.points = nil
 			}
 			jobs = append(jobs, taken)
@@ -412,13 +429,18 @@ func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differen
 	for offset, reported := range deletedIDs {
 		found, start, progress := &differences[offset], series.EndOfTime, &r.progress[jobs[offset].index]
 		if failures[offset] = err; err == nil {
-			start, failures[offset] = r.findDeletableStart(ctx, jobs[offset].index, histories, reported)
+			start, failures[offset] = r.findDeletableStart(ctx, &jobs[offset], histories, reported)
 		}
 		r.mutex.Lock()
 		if failures[offset] != nil {
 			start = series.EndOfTime
 		} else if slices.Equal(progress.deletedInputIDs, reported) {
-			progress.deletedInputIDs = nil
+			if !jobs[offset].isLive {
+				progress.unsearched.remove(jobs[offset].interval)
+			}
+			if len(progress.unsearched) == 0 || len(histories.listUnrecorded(reported)) == 0 {
+				progress.deletedInputIDs, progress.unsearched = nil, nil
+			}
 		}
 		r.mutex.Unlock()
 		start = max(start, jobs[offset].findComputableStart())

@@ -134,7 +134,7 @@ func (f *feed) markOutdated(written *tail) {
 
 // applyChanges calls mark for each instance whose result changes can affect, with the times of that result.
 // An instance's own writes affect nothing, but any other change of its output must be repaired, such as an undo.
-// The deletion of a whole input ends an alarm, and withdraws none of its changes.
+// The loss of all points of an input withdraws no change of an alarm.
 func (f *feed) applyChanges(changes []series.Change, mark func(index int, interval series.Interval)) {
 	var intervals intervalSet
 	for offset := range changes {
@@ -144,7 +144,7 @@ func (f *feed) applyChanges(changes []series.Change, mark func(index int, interv
 			f.needsPlan.Notify()
 		}
 		markInstance := func(index int) {
-			if index >= 0 && index != previous && (change.Kind != series.StreamDeleted || !f.instances[index].rule.isAlarm()) {
+			if index >= 0 && index != previous && (!deletesAllPoints(change) || !f.instances[index].rule.isAlarm()) {
 				for _, interval := range intervals {
 					mark(index, f.instances[index].addMargins(interval))
 				}
@@ -169,6 +169,11 @@ func (f *feed) applyChanges(changes []series.Change, mark func(index int, interv
 			}
 		}
 	}
+}
+
+// deletesAllPoints includes the deletion of a stream, and the repair that gives up its catalog.
+func deletesAllPoints(change *series.Change) bool {
+	return change.Kind != series.PointsWritten && change.Interval == series.AllTime
 }
 
 func listChangedIntervals(intervals intervalSet, change *series.Change) intervalSet {

@@ -130,6 +130,11 @@ func (h streamHistories) findExpiredEnd(ids []series.StreamID, tolerance time.Du
 	return end
 }
 
+// listUnrecorded returns those of ids that have no deletion of the whole stream.
+func (h streamHistories) listUnrecorded(ids []series.StreamID) []series.StreamID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool { return h[id].hasDeletion })
+}
+
 // raiseKeptBefore makes keptBeforeTag of output at least end, and returns its value. series.EndOfTime stands for the end of the present points.
 func (r *derivedRunner) raiseKeptBefore(ctx context.Context, output *series.Stream, end int64) (int64, error) {
 	if output == nil {
@@ -147,7 +152,7 @@ func (r *derivedRunner) raiseKeptBefore(ctx context.Context, output *series.Stre
 		return stored, nil
 	}
 	text := time.Unix(0, end).UTC().Format(time.RFC3339Nano)
-	r.logger.Warn("a derived stream keeps its old points, because a former input may have expired; delete them if they no longer apply",
+	r.logger.Warn("a derived stream keeps its old points, because an input may have expired or lost them; delete them if they no longer apply",
 		"stream", output.Name, "before", text, "is_expiry_known", !isUnknown)
 	return end, r.connection.UpdateTags(ctx, []series.StreamID{output.ID}, map[string]string{keptBeforeTag: text})
 }
@@ -190,25 +195,81 @@ func (r *derivedRunner) recordInputs(ctx context.Context, saved derivedCheckpoin
 	return cmp.Or(err, series.SummarizeTagOutcomes(outcomes))
 }
 
-// findDeletableStart returns the time from which a job that has read its points may delete those of the output of the instance with an index.
+// findDeletableStart returns the time from which a job that has read its points may delete those of its output.
 // histories must be newer than those points, and deletedIDs, the inputs whose deletion the subscription has reported, older than histories.
-func (r *derivedRunner) findDeletableStart(ctx context.Context, index int, histories streamHistories, deletedIDs []series.StreamID) (int64, error) {
-	planned := r.instances[index]
+func (r *derivedRunner) findDeletableStart(ctx context.Context, current *job, histories streamHistories, deletedIDs []series.StreamID) (int64, error) {
+	planned := current.instance
 	formerEnd := series.MinTime
 	for _, id := range planned.inputIDs {
 		switch history := histories[id]; {
 		case history.hasDeletion:
 			formerEnd = max(formerEnd, histories.findExpiredEnd([]series.StreamID{id}, planned.rule.tolerance))
-		case slices.Contains(deletedIDs, id):
+		case history.stream == nil && slices.Contains(deletedIDs, id):
 			formerEnd = series.EndOfTime
 		case history.stream == nil:
 			r.needsPlan.Notify()
 			return series.EndOfTime, fmt.Errorf("the input %s of stream %q is missing, and no deletion of it is recorded", id, planned.output.Name)
 		}
 	}
+	if unrecordedIDs := histories.listUnrecorded(deletedIDs); len(unrecordedIDs) > 0 && formerEnd < series.EndOfTime {
+		end, err := r.findUnexplainedEnd(ctx, current, unrecordedIDs)
+		if err != nil {
+			return series.EndOfTime, err
+		}
+		formerEnd = max(formerEnd, end)
+	}
 	keptBefore, err := r.raiseKeptBefore(ctx, histories[planned.output.ID].stream, formerEnd)
 	presentIDs := slices.DeleteFunc(slices.Clone(planned.inputIDs), func(id series.StreamID) bool { return histories[id].stream == nil })
 	return max(keptBefore, histories.findExpiredEnd(presentIDs, planned.rule.tolerance)), err
+}
+
+// findUnexplainedEnd returns the end of the points of the output of current for which one of inputIDs has no sample, no expiry and no recorded deletion.
+// An undo leaves no such point, unlike a repair and a deletion whose record has ended. It reads again, because current can precede any of those.
+func (r *derivedRunner) findUnexplainedEnd(ctx context.Context, current *job, inputIDs []series.StreamID) (int64, error) {
+	planned, end := current.instance, series.MinTime
+	for remaining := current.interval; remaining.Start < remaining.End; {
+		part, err := readLimitedPoints(ctx, r.connection, job{instance: planned, interval: remaining}, backlogPointCount)
+		if err != nil {
+			return end, err
+		}
+		for _, id := range inputIDs {
+			times, err := r.listUnexplainedTimes(ctx, &part, id)
+			if err != nil {
+				return end, err
+			} else if len(times) > 0 {
+				end = max(end, times[len(times)-1]+1)
+			}
+			// A kept window does not have the times of its points, so it needs any sample of the input.
+			if kept := intersectIntervals(current.keptSpan, part.interval); kept.Start < kept.End {
+				if samples := part.getPoints(id, kept).Times; len(samples) == 0 {
+					end = max(end, kept.End)
+				} else if samples[0] > planned.addMargins(series.Interval{End: current.keptSpan.Start}).End && kept.Start == current.keptSpan.Start {
+					end = max(end, samples[0])
+				}
+			}
+		}
+		remaining.Start = part.interval.End
+	}
+	return end, nil
+}
+
+// listUnexplainedTimes returns the times of the output of part at which the input with an ID lacks a sample for no recorded reason.
+func (r *derivedRunner) listUnexplainedTimes(ctx context.Context, part *job, id series.StreamID) ([]int64, error) {
+	planned, start := part.instance, part.findExpiredEnd([]series.StreamID{id})
+	times := slices.DeleteFunc(slices.Clone(part.getPoints(planned.output.ID, part.interval).Times), func(pointTime int64) bool {
+		return pointTime < start || len(part.getPoints(id, planned.addMargins(series.Interval{Start: pointTime, End: pointTime + 1})).Times) > 0
+	})
+	if len(times) == 0 {
+		return nil, nil
+	}
+	deletions, err := r.connection.ListDeletions(ctx, series.DeletionFilter{Streams: []series.StreamID{id}})
+	for _, deletion := range deletions {
+		covered := planned.addMargins(deletion.Interval)
+		first, _ := slices.BinarySearch(times, covered.Start)
+		last, _ := slices.BinarySearch(times, covered.End)
+		times = slices.Delete(times, first, last)
+	}
+	return times, err
 }
 
 // emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.

@@ -31,7 +31,7 @@ type job struct {
 	expiredBefore map[series.StreamID]int64
 	// keptSpan is empty unless the job must compare the kept windows of the output, which it covers. interval then divides none of them.
 	keptSpan series.Interval
-	// For an alarm, revision is nil unless the job is a step of one. isLive is set if the job is its liveJob.
+	// revision is nil unless the job is a step of one. isLive is set if the job is the liveJob of its instance.
 	revision *revision
 	isLive   bool
 }

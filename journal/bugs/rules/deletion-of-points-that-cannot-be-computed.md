@@ -12,6 +12,6 @@ A failed evaluation keeps each point that all inputs still have a sample for. Ke
 
 **Cost.** Three more requests for a batch of jobs that deletes, and one or two tags. With an undo period of 0, or with nodes of 0.5.0, the derived points of a deleted input stay, with a log entry.
 
-**Not covered.** An input that is deleted and created again while the rules are stopped, if their state and the undo record are both gone. A repair that gives up a catalog also forgets the expiries in it.
+**Not covered.** An input that is deleted and created again while the rules are stopped, if their state and the undo record are both gone.
 
 **Test.** `TestOutputs/former`.

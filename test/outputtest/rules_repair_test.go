@@ -1,0 +1,95 @@
+//go:build e2e
+
+package outputtest
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+)
+
+// damageCatalog changes both copies of a catalog that has only stream. It starts with its version, a count of 1, the ID and the flags.
+func (f *fixture) damageCatalog(t *testing.T, stream series.Stream) {
+	paths, err := filepath.Glob(filepath.Join(f.cluster.GetObjectDirectory(), "*", "*-*"))
+	require.NoError(t, err)
+	start := slices.Concat([]byte{1, 1}, stream.ID[:], []byte{3})
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err == nil && bytes.Contains(content, start) {
+			damagedPath := filepath.Join(t.TempDir(), "object")
+			require.NoError(t, os.WriteFile(damagedPath, bytes.ReplaceAll(content, start, make([]byte, len(start))), 0o600))
+			require.NoError(t, os.Rename(damagedPath, path))
+		}
+	}
+}
+
+func TestRulesKeepTheirResultsWhenARepairDropsAnInput(t *testing.T) {
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	getRange := func(name string) uint32 { return series.RangeOf(series.IDFromName(name), f.connection.RangeCount()) }
+	input, receiver := newStream("input/value"), startWebhook(t)
+	require.NotContains(t, []uint32{getRange("derived"), getRange("alarms/low")}, getRange(input.Name))
+	f.writePoints(t, input, []int64{1}, 60)
+	quoted := strconv.Quote(input.Name)
+	path := writeFile(t, formatDerivedStream("derived", quoted, "derived", "")+formatAlarm("low", quoted, receiver, "below = 59"))
+	rules := f.startCommand(t, "rules", path)
+	rules.waitForLog(t, "evaluating alarms")
+	expectedValues, expectedEvents := []float64{60}, []string(nil)
+	for _, isStopped := range []bool{false, true} {
+		now := time.Now().UnixNano()
+		f.writePoints(t, input, []int64{now, now + 1}, 58, 60)
+		expectedValues, expectedEvents = append(expectedValues, 58, 60), append(expectedEvents, "raised 58", "cleared 60")
+		receiver.waitForEvents(t, expectedEvents...)
+		f.waitForValues(t, "derived", expectedValues...)
+		if isStopped {
+			rules.terminate(t)
+			f.writePoints(t, input, []int64{0}, 60) // The catalog becomes newer than the cursors.
+		}
+		_, err := f.connection.PreviewRetentionRule(t.Context(), series.RetentionRule{Prefix: "input/", RawAge: time.Hour}, false) // This flushes.
+		require.NoError(t, err)
+		f.damageCatalog(t, input)
+		_, err = f.connection.Verify(t.Context(), client.VerifyOptions{Ranges: []uint32{getRange(input.Name)}, DropDamage: true})
+		require.NoError(t, err)
+		f.waitForValues(t, input.Name)
+		if isStopped {
+			rules = f.startCommand(t, "rules", path)
+		}
+		rules.waitForLog(t, "a derived stream keeps its old points")
+		f.waitForValues(t, "derived", expectedValues...)
+	}
+	f.writePoints(t, input, []int64{time.Now().UnixNano()}, 57)
+	f.waitForValues(t, "derived", append(expectedValues, 57)...)
+	f.waitForValues(t, "alarms/low", 1, 0, 1, 0, 1)
+}
+
+// Neither an undone deletion nor a recorded one of all points keeps a derived stream from following its input.
+func (f *fixture) testUndoneDeletionOfAnInput(t *testing.T) {
+	const output = "derived/undone/out"
+	input, status, times := newStream("derived/undone/in/value"), newStream("derived/undone/in/status"), []int64{1, 2, 3}
+	f.writePoints(t, status, times, 0, 0, 0)
+	f.writePoints(t, input, times, 1, 2, 3)
+	path := writeFile(t, formatDerivedStream("undone", strconv.Quote(input.Name), output, ""))
+	rules := f.startCommand(t, "rules", path)
+	f.waitForValues(t, output, 1, 2, 3)
+	rules.terminate(t)
+	ack, err := f.writer.DeleteStream(t.Context(), input)
+	require.NoError(t, err)
+	require.NoError(t, ack.Wait(t.Context()))
+	deletions, err := f.connection.ListDeletions(t.Context(), series.DeletionFilter{Streams: []series.StreamID{input.ID}})
+	require.NoError(t, err)
+	require.NoError(t, f.connection.UndoDeletions(t.Context(), deletions))
+	f.writePoints(t, status, times[1:2], absentStatus)
+	f.startCommand(t, "rules", path)
+	f.waitForValues(t, output, 1, 3)
+	_, err = f.writer.DeleteInterval(t.Context(), input, series.AllTime)
+	require.NoError(t, err)
+	f.waitForValues(t, output)
+}
