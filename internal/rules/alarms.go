@@ -224,9 +224,10 @@ func (r *alarmRunner) retryJob(failed *job) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	progress := &r.progress[failed.index]
-	if failed.revision == nil {
+	switch failed.revision {
+	case nil:
 		progress.changed.add(progress.liveJob)
-	} else if failed.revision == progress.revision {
+	case progress.revision:
 		progress.cancelRevision(time.Now())
 	}
 	if failed.isLive {
