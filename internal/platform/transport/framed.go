@@ -23,6 +23,8 @@ const (
 	// A larger frame is written by a goroutine, so that the copy into the kernel
 	// does not delay the sender.
 	maxInlineWriteBytes = 256 << 10
+	// From largeBacklogBytes on, the size of the socket's send buffer may be what limits the rate.
+	largeBacklogBytes = 2 << 20
 )
 
 // Stream is a framed stream. Conn implements it on a socket, and documents the methods.
@@ -51,12 +53,13 @@ type Conn struct {
 	reader *bufio.Reader
 	input  frameInput
 
-	mutex         sync.Mutex
-	backlog       net.Buffers
-	backlogBytes  int
-	isWriting     bool
-	isClosing     bool
-	joinedRecords *[]byte // It is nil except during joinRecords.
+	mutex              sync.Mutex
+	backlog            net.Buffers
+	backlogBytes       int
+	isWriting          bool
+	isClosing          bool
+	hasLargeSendBuffer bool
+	joinedRecords      *[]byte // It is nil except during joinRecords.
 }
 
 // newConn takes over conn. buffered holds bytes that were already read from it.
@@ -111,6 +114,10 @@ func (c *Conn) sendBytes(frame []byte, retain func([]byte) []byte) {
 	}
 	c.backlog = append(c.backlog, retain(frame))
 	c.backlogBytes += len(frame)
+	if c.backlogBytes >= largeBacklogBytes && c.socket != nil && !c.hasLargeSendBuffer {
+		c.hasLargeSendBuffer = true
+		c.socket.enlargeSendBuffer()
+	}
 	if !c.isWriting {
 		c.isWriting = true
 		go c.writeBacklog()
@@ -152,6 +159,14 @@ func (c *Conn) writeBacklog() {
 func (c *Conn) MoveToRelayLoop() {
 	if c.socket != nil {
 		c.socket.moveToSharedLoop(true)
+	}
+}
+
+// EnlargeReceiveWindow lets the peer send a backlog without waiting for the kernel to tune the window,
+// which takes several round trips. It must precede the first read.
+func (c *Conn) EnlargeReceiveWindow() {
+	if c.socket != nil {
+		c.socket.enlargeReceiveWindow()
 	}
 }
 

@@ -22,6 +22,10 @@ func (*socket) serve(receive func(mayBlock bool) error) error { return receive(t
 
 func (*socket) moveToSharedLoop(bool) bool { return false }
 
+func (*socket) enlargeSendBuffer() {}
+
+func (*socket) enlargeReceiveWindow() {}
+
 func (*socket) moveToGate() bool { return false }
 
 // HoldInput only calls release after duration on this system.

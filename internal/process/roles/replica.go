@@ -36,6 +36,7 @@ func RunReplica(ctx context.Context, env *server.Environment, dataDirectory stri
 	env.Mux.Handle(pbconnect.NewRestoreServiceHandler(component, transport.HandlerOptions()))
 	appends := transport.FramedHandler(func(_ context.Context, conn *transport.Conn) {
 		conn.UseGate()
+		conn.EnlargeReceiveWindow()
 		component.ServeAppends(conn)
 	})
 	env.Mux.Handle(transport.AppendPath, delayUntilReady(component.Ready(), appends))
