@@ -21,13 +21,15 @@ const (
 	maxReturnTime = 4 * time.Second
 	// Suspicions within one sharedTakeoverTime have one cause, such as the loss of a rack.
 	sharedTakeoverTime = 100 * time.Millisecond
-	// Owners that become silent at minSeparateSilences separate times within silenceWindow are saturated, because faults are rarer.
+	// Owners that exceed their usual pauses at minSeparateSilences separate times within silenceWindow are saturated, because faults are rarer.
 	minSeparateSilences = 4
 	silenceWindow       = time.Second
+	// The pauses of the hosts are known learningTime after they have begun. Only until then can the backoff apply to a silence.
+	learningTime = 3 * time.Second
 )
 
-// backoff raises every tolerance while takeovers do not end the lags. On saturated hosts, each one would cause the next.
-// Hosts that stay down raise it by at most one step. journal/decisions/detector-backoff.md has the measurements.
+// backoff raises the tolerances for nodes that still send, while takeovers do not end the lags. On saturated hosts, each one would cause the next.
+// It hardly affects the limit on silence, by which a loss is detected. journal/decisions/detector-backoff.md has the measurements.
 type backoff struct {
 	takeoverCount int
 	// sharedLag is zero or at least minSharedLag.
@@ -36,46 +38,38 @@ type backoff struct {
 	hostLags map[cluster.Location]*peakWindow[time.Duration]
 	// silenceTimes has the separate times within silenceWindow at which an owner became silent.
 	silenceTimes []time.Time
-	// isSaturated means that there were minSeparateSilences of them since recoveredState.
-	isSaturated bool
+	// saturationTime is what remains of a saturation. That lasts until no owner has exceeded its usual pauses for learningTime.
+	saturationTime time.Duration
+	// sharedLagTime is the time since recoveredState.
+	sharedLagTime time.Duration
 	// recoveredState is the last state in which no two hosts had a long lag, or nil.
 	recoveredState *cluster.State
 }
 
-func (b *backoff) update(now time.Time, elapsed time.Duration, state *cluster.State, nodes []*node) {
+func (b *backoff) update(now time.Time, elapsed time.Duration, state *cluster.State, nodes []*node, hosts map[cluster.Location]*host) {
 	b.recordLags(elapsed, nodes)
-	b.recordSilences(now, nodes)
+	b.recordSilences(now, elapsed, nodes)
 	if b.getSharedLag(func(cluster.Location) bool { return true }) == 0 {
-		b.recoveredState, b.isSaturated = state, false
+		b.recoveredState, b.saturationTime, b.sharedLagTime = state, 0, 0
+	} else {
+		b.sharedLagTime += elapsed
 	}
 	// The lag of a host that has not returned from its seal may be a real fault, which must not delay the next takeover.
-	// The hosts of a silent rack have one fault too.
-	isIncluded, silentRack := map[cluster.Location]bool{}, findSilentRack(nodes)
-	for _, n := range nodes {
-		isIncluded[n.domain] = silentRack == "" || n.journal.Location.GetRack() != silentRack
-	}
-	b.sharedLag = b.getSharedLag(func(host cluster.Location) bool { return isIncluded[host] })
+	b.sharedLag = b.getSharedLag(func(domain cluster.Location) bool { return hosts[domain] != nil && hosts[domain].hasOpenJournal })
 	b.takeoverCount = b.countTakeovers(now, state, nodes)
 }
 
-// findSilentRack returns a rack if all of its owners are overdue, and other owners exist and are not. Otherwise the result is empty.
-func findSilentRack(nodes []*node) cluster.Location {
-	isOverdue := func(n *node) bool { return n.overdue >= maxSilence/2 }
-	owners := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.rangeCount == 0 })
-	index := slices.IndexFunc(owners, isOverdue)
-	if index < 0 || !slices.ContainsFunc(owners, func(n *node) bool { return !isOverdue(n) }) {
-		return ""
+// getSilenceAllowance returns what the backoff adds to the limit on silence, while the pauses of the hosts are unknown.
+func (b *backoff) getSilenceAllowance() time.Duration {
+	if b.sharedLagTime < learningTime {
+		return b.getDuration(min(b.takeoverCount, 1))
 	}
-	rack := owners[index].journal.Location.GetRack()
-	if slices.ContainsFunc(owners, func(n *node) bool { return isOverdue(n) != (n.journal.Location.GetRack() == rack) }) {
-		return ""
-	}
-	return rack
+	return b.getDuration(0)
 }
 
 // getDuration returns the backoff after takeoverCount takeovers.
 func (b *backoff) getDuration(takeoverCount int) (duration time.Duration) {
-	if b.isSaturated {
+	if b.saturationTime > 0 {
 		return min(maxBackoff, maxBackoffPerLag*b.sharedLag)
 	}
 	for range takeoverCount {
@@ -85,16 +79,20 @@ func (b *backoff) getDuration(takeoverCount int) (duration time.Duration) {
 }
 
 // recordSilences notices a saturation before its first sealed nodes have returned, by which time most others would be sealed too.
-func (b *backoff) recordSilences(now time.Time, nodes []*node) {
+func (b *backoff) recordSilences(now time.Time, elapsed time.Duration, nodes []*node) {
+	b.saturationTime = max(b.saturationTime-elapsed, 0)
 	b.silenceTimes = slices.DeleteFunc(b.silenceTimes, func(start time.Time) bool { return now.Sub(start).Abs() > silenceWindow })
 	for _, n := range nodes {
-		isNew := n.overdue >= maxSilence && !n.wasSilent && n.rangeCount > 0
+		isSilent := n.overdue >= maxSilence+n.pauseAllowance
+		isNew := isSilent && !n.wasSilent && n.rangeCount > 0
 		if isNew && (len(b.silenceTimes) == 0 || now.Sub(b.silenceTimes[len(b.silenceTimes)-1]) >= maxSilence) {
 			b.silenceTimes = append(b.silenceTimes, now)
 		}
-		n.wasSilent = n.overdue >= maxSilence
+		if isSilent && n.rangeCount > 0 && (b.saturationTime > 0 || len(b.silenceTimes) >= minSeparateSilences) {
+			b.saturationTime = learningTime
+		}
+		n.wasSilent = isSilent
 	}
-	b.isSaturated = b.isSaturated || len(b.silenceTimes) >= minSeparateSilences
 }
 
 func (b *backoff) recordLags(elapsed time.Duration, nodes []*node) {
@@ -111,9 +109,9 @@ func (b *backoff) recordLags(elapsed time.Duration, nodes []*node) {
 			}
 		}
 	}
-	for host, window := range b.hostLags {
+	for domain, window := range b.hostLags {
 		if window.add(elapsed, 0); window.getPeak() == 0 {
-			delete(b.hostLags, host)
+			delete(b.hostLags, domain)
 		}
 	}
 }
@@ -121,8 +119,8 @@ func (b *backoff) recordLags(elapsed time.Duration, nodes []*node) {
 // getSharedLag returns the second highest of the recent lags of the included hosts.
 func (b *backoff) getSharedLag(isIncluded func(cluster.Location) bool) time.Duration {
 	var highest, second time.Duration
-	for host, window := range b.hostLags {
-		if isIncluded(host) {
+	for domain, window := range b.hostLags {
+		if isIncluded(domain) {
 			lag := window.getPeak()
 			highest, second = max(highest, lag), max(second, min(highest, lag))
 		}
@@ -165,9 +163,4 @@ func (b *backoff) precedesRecovery(quarantine *cluster.Quarantine) bool {
 	}
 	earlier := b.recoveredState.Quarantines[quarantine.Node]
 	return earlier != nil && earlier.Start.Equal(quarantine.Start)
-}
-
-// postponesTimeout reports whether n is silent, but has not exceeded the replicas' timeout by the backoff.
-func (b *backoff) postponesTimeout(n *node) bool {
-	return !n.hasExited && n.overdue < minSharedSilence+b.getDuration(b.takeoverCount)
 }

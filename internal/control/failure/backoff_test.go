@@ -78,52 +78,64 @@ func TestBackoff(t *testing.T) {
 		f := newOverloadedFleet(4, 100*ms)
 		require.Equal(t, journalIDs{1}, f.reportFailure(0))
 	})
-	t.Run("the timeout of the replicas waits", func(t *testing.T) {
+	t.Run("the timeout of the replicas does not wait", func(t *testing.T) {
 		f := newOverloadedFleet(4, 100*ms)
-		require.Empty(t, f.reportFailure(500*ms))
-		require.Equal(t, journalIDs{1}, f.reportFailure(minSharedSilence+f.getBackoff()))
+		f.observeFor(time.Second, delayUpTo(16, 100*ms))
+		require.Equal(t, journalIDs{1}, f.reportFailure(500*ms))
+	})
+	t.Run("a silence waits no longer than without takeovers", func(t *testing.T) {
+		measureDetection := func(takeoverCount int) time.Duration {
+			f := newOverloadedFleet(takeoverCount, 100*ms)
+			f.observeFor(time.Second, delayUpTo(16, 100*ms))
+			sealed, elapsed := f.observeFor(5*time.Second, func(lag *pb.WriterLag, member int, elapsed time.Duration) {
+				lag.Current = int64(100 * ms)
+				silenceUpTo(2)(lag, member, elapsed)
+			})
+			require.Equal(t, journalIDs{1, 2}, sealed)
+			return elapsed
+		}
+		require.Equal(t, measureDetection(0), measureDetection(4))
 	})
 }
 
-// One node after another becomes silent for 380 ms. The first takeover tolerates that, and its node has not returned.
+// One node after another becomes silent for 380 ms, and none of them has returned from a seal.
 func TestSilencesAtSeparateTimesRaiseTheBackoffBeforeAnyNodeReturns(t *testing.T) {
 	for interval, isSaturated := range map[time.Duration]bool{0: false, 120 * ms: true, 450 * ms: false} {
 		f := newTestFleet(16)
-		f.State = f.State.Clone()
-		f.addQuarantine(16, time.Minute)
-		f.State.Journals[16].State = cluster.Sealed
-		sealed, _ := f.observeFor(3*interval+200*ms, func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
-			silence := elapsed - time.Duration(lag.Journal/2)*interval
-			if lag.Journal%2 == 1 && lag.Journal <= 7 && silence > 0 && silence < 380*ms {
-				lag.Current, lag.Overdue = int64(silence), int64(silence)
-			} else if lag.Journal == 9 || lag.Journal == 11 {
-				lag.Current = int64(minSharedLag)
-			}
-		})
-		require.Empty(t, sealed, "interval=%v", interval)
+		var sealed journalIDs
+		for elapsed := time.Duration(0); elapsed < 3*interval+200*ms; elapsed += 10 * ms {
+			sealed, _ = f.observeFor(10*ms, func(lag *pb.WriterLag, _ int, _ time.Duration) {
+				silence := elapsed - time.Duration(lag.Journal/2)*interval
+				if lag.Journal%2 == 1 && lag.Journal <= 7 && silence > 0 && silence < 380*ms {
+					lag.Current, lag.Overdue = int64(silence), int64(silence)
+				} else if lag.Journal == 9 || lag.Journal == 11 {
+					lag.Current = int64(minSharedLag)
+				}
+			})
+		}
+		require.Equal(t, isSaturated, !slices.Contains(sealed, 7), "interval=%v sealed=%v", interval, sealed)
 		require.Equal(t, isSaturated, f.getBackoff() > time.Second, "interval=%v backoff=%v", interval, f.getBackoff())
 		f.observeFor(3*time.Second, delayUpTo(0, 0))
-		require.False(t, f.backoff.isSaturated, "the lags have ended")
+		require.Zero(t, f.backoff.saturationTime, "the lags have ended")
 	}
 }
 
-func TestSilentRackWaitsForTheBackoffOnlyIfOtherHostsLag(t *testing.T) {
-	for otherLag, expected := range map[time.Duration]journalIDs{2 * ms: {1, 2, 3, 4}, minSharedLag: nil} {
-		f := newTestFleet(16)
-		f.State = f.State.Clone()
-		for id, journal := range f.State.Journals {
-			journal.Location = cluster.Location(fmt.Sprintf("rack%d/%s", (id-1)/4, journal.Location))
-		}
+func TestSilentRackDoesNotWaitForTheBackoff(t *testing.T) {
+	for _, otherLag := range []time.Duration{2 * ms, minSharedLag} {
+		f := newRackedFleet()
 		f.addQuarantine(16, time.Minute)
-		sealed, _ := f.observeFor(maxSilence+20*ms, func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
-			if lag.Journal <= 4 {
-				lag.Current, lag.Overdue = int64(elapsed), int64(elapsed)
-			} else if lag.Journal <= 7 {
+		sealed, _ := f.observeFor(maxSilence+20*ms, func(lag *pb.WriterLag, member int, elapsed time.Duration) {
+			if silenceUpTo(4)(lag, member, elapsed); lag.Journal > 4 && lag.Journal <= 7 {
 				lag.Current = int64(otherLag)
 			}
 		})
-		require.Equal(t, expected, sealed, "otherLag=%v", otherLag)
+		require.Equal(t, journalIDs{1, 2, 3, 4}, sealed, "otherLag=%v", otherLag)
 	}
+}
+
+// newRackedFleet has four racks of two hosts. The first has the journals 1 to 4.
+func newRackedFleet() *testFleet {
+	return newLocatedFleet(16, func(id cluster.JournalID) string { return fmt.Sprint("rack", int(id-1)/4) })
 }
 
 // newOverloadedFleet has had takeoverCount takeovers of two nodes each, and all nodes have sharedLag.

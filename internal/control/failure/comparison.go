@@ -53,7 +53,11 @@ type verdict struct {
 	// ones. It is 1 once a stall has exceeded the tolerance by the cost of a takeover.
 	delay    float64
 	isSilent bool
-	// takeoverCount is that of the Detector's backoff, without the takeovers since the node became late. backoff is its result.
+	// silentDomain is nil unless the whole site or rack of the node is overdue.
+	silentDomain *silentDomain
+	// pauseAllowance raises every tolerance and the limit on silence.
+	pauseAllowance time.Duration
+	// takeoverCount is that of the Detector's backoff, without the takeovers since the node became late. backoff is its result beyond pauseAllowance.
 	takeoverCount int
 	backoff       time.Duration
 	// healthyTime is the time since the node was last late, or since its journal was first observed.
@@ -71,20 +75,10 @@ func (t *typicalLags) measurePaths(nodes []*node, paths ...path) {
 	}
 }
 
-// listReferenceNodes returns the nodes of g, without those of a site that has most of them if all of those are overdue.
-// They would be their own median, although the other sites show that the replicas are not at fault.
+// listReferenceNodes returns the nodes of g outside the silent domains. Those would raise
+// the medians, although the other nodes show that the replicas are not at fault.
 func (g *group) listReferenceNodes() []*node {
-	nodeCounts, overdueCounts := map[cluster.Location]int{}, map[cluster.Location]int{}
-	for _, n := range g.nodes {
-		nodeCounts[n.site]++
-		if n.overdue >= maxSilence/2 {
-			overdueCounts[n.site]++
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool {
-		nodeCount := nodeCounts[n.site]
-		return overdueCounts[n.site] == nodeCount && nodeCount >= cluster.Majority(len(g.nodes)) && nodeCount < len(g.nodes)
-	})
+	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n.silentDomain != nil })
 }
 
 // selectOwners returns those of nodes that have ranges, or all if those are on too few hosts to be each other's reference.
@@ -114,6 +108,12 @@ func (g *group) getTypicalLags(lags typicalLags, references []*node) (peaks, pre
 
 // compareGroup updates the verdicts of the nodes of g.
 func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.Duration) {
+	// The rate of a slow node is below its load, so each takeover costs at least that of the median node.
+	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
+	for _, n := range g.nodes {
+		n.pauseAllowance = n.host.computePauseAllowance(d.sharedPause, cost-takeoverCost+n.distances.timing.GetHandoffTime())
+	}
+	g.findSilentDomains()
 	references := g.listReferenceNodes()
 	medians, present := g.getTypicalLags(clusterLags, references)
 	g.updateRecoveryAllowance(elapsed, max(present[replicaPath], present[commitPath]))
@@ -122,23 +122,21 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 		margins[measured] = medians[measured] + (toleranceFactor-1)*present[measured]
 	}
 	margins[configStorePath] = max(margins[configStorePath], toleranceFactor*d.commitLatency.getPeak())
-	// The rate of a slow node is below its load, so each takeover costs at least that of the median node.
-	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
 	silenceLimit := maxSilence + (cost-takeoverCost)/silenceCostDivisor
 	maxOverdue := silenceLimit + toleranceFactor*getLowerMedian(references, func(n *node) time.Duration { return n.overdue })
 	typicalLag := getLowerMedian(references, func(n *node) time.Duration { return n.replicaPeak })
 	isBusy := findBusyDomains(g.nodes, medians[commitPath] > baseTolerances[commitPath])
 	for _, n := range g.nodes {
 		n.medians = medians
-		allowance := g.recoveryAllowance
+		var busyAllowance time.Duration
 		if isBusy[n.domain] {
-			allowance += busyTolerance
+			busyAllowance = busyTolerance
 		}
 		for measured := range pathCount {
-			n.tolerances[measured] = baseTolerances[measured] + margins[measured] + allowance
+			n.tolerances[measured] = baseTolerances[measured] + margins[measured] + g.recoveryAllowance + busyAllowance + n.pauseAllowance
 		}
 		n.accumulateDelay(elapsed, &d.backoff, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained())))
-		n.isSilent = n.overdue >= maxOverdue+typicalLag+allowance+n.backoff
+		n.isSilent = n.isSilentFor(maxOverdue+typicalLag+g.recoveryAllowance, busyAllowance, &d.backoff)
 	}
 }
 
@@ -190,7 +188,7 @@ func (n *node) accumulateDelay(elapsed time.Duration, backoff *backoff, cost tim
 		n.healthyTime, n.wasLate = 0, true
 		takeoverCount = min(takeoverCount, n.takeoverCount) // A later takeover has not caused this lag.
 	}
-	n.takeoverCount, n.backoff = takeoverCount, backoff.getDuration(takeoverCount)
+	n.takeoverCount, n.backoff = takeoverCount, max(backoff.getDuration(takeoverCount)-n.pauseAllowance, 0)
 	relativeExcess := max(n.excess-n.backoff, 0).Seconds() / cost.Seconds()
 	n.delay *= 1 - elapsed.Seconds()/delayLifetime.Seconds()
 	n.delay += 3 * relativeExcess * relativeExcess * elapsed.Seconds() / cost.Seconds()
@@ -201,7 +199,7 @@ func (n *node) accumulateDelay(elapsed time.Duration, backoff *backoff, cost tim
 
 // isLate reports whether a path exceeds its tolerance now, or the node is about to count as silent.
 func (n *node) isLate() bool {
-	if n.overdue >= maxSilence/2 {
+	if n.isOverdue() {
 		return true
 	}
 	for measured := range pathCount {
@@ -218,7 +216,7 @@ func (n *node) isSuspect(maxDelay float64) bool {
 }
 
 func (n *node) describeLatePaths() string {
-	if n.overdue >= maxSilence/2 {
+	if n.isOverdue() {
 		silence := (n.overdue + protocol.MaxEchoGap).Round(time.Millisecond)
 		return fmt.Sprintf("it sent nothing to its journal group for %v, so it is frozen or cut off", silence)
 	}

@@ -33,13 +33,17 @@ type Detector struct {
 	nodes         []*node
 	nodesByID     map[cluster.JournalID]*node
 	groups        map[string]*group
+	hosts         map[cluster.Location]*host
+	sites         map[cluster.Location]*siteDistances
 	statuses      map[cluster.JournalID]protocol.WriterStatus
 	commitLatency peakWindow[time.Duration]
 	roundTrips    cluster.SiteRoundTrips
 	unusable      map[cluster.JournalID]bool
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
-	backoff        backoff
+	// sharedPause is the usual pause that a part of the hosts reaches.
+	sharedPause time.Duration
+	backoff     backoff
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -53,7 +57,7 @@ func (d *Detector) Observe(observation Observation) {
 
 	d.collectReports(observation.Reports)
 	for _, n := range d.nodes {
-		n.applyReports(elapsed, &d.roundTrips)
+		n.applyReports(elapsed)
 		n.aliveTime += elapsed
 		if d.statuses[n.journal.ID] != protocol.Alive {
 			n.aliveTime = 0
@@ -66,7 +70,8 @@ func (d *Detector) Observe(observation Observation) {
 			n.peaks[measured].add(elapsed, n.getRecentLag(measured))
 		}
 	}
-	d.backoff.update(d.time, elapsed, d.state, d.nodes)
+	d.recordPauses()
+	d.backoff.update(d.time, elapsed, d.state, d.nodes, d.hosts)
 	var clusterLags typicalLags
 	if len(d.nodes) > 0 {
 		clusterLags.measurePaths(d.nodes, peerPath, configStorePath)
@@ -89,13 +94,16 @@ func (d *Detector) applyState(state *cluster.State) {
 	for _, journal := range state.ListOpenJournals() {
 		n := previousNodes[journal.ID]
 		if n == nil {
-			n = &node{quorum: cluster.IntersectingQuorum(len(state.ListVoters(journal))), site: journal.Location.GetSite(), openedAt: d.time}
+			n = &node{quorum: cluster.IntersectingQuorum(len(state.ListVoters(journal))), openedAt: d.time}
+			n.rack, n.site = journal.Location.GetRack(), journal.Location.GetSite()
 		}
 		n.journal, n.domain = journal, getDomain(journal)
 		d.nodes = append(d.nodes, n)
 		d.nodesByID[journal.ID] = n
 	}
 	d.assignGroups()
+	d.assignHosts()
+	d.assignSites()
 	for _, r := range state.ListTransferredRanges(previous) {
 		d.countRange(r.Owner, 1)
 		if previous != nil {
@@ -137,7 +145,7 @@ func (d *Detector) NeedsCommitLatency() bool {
 
 // HasOverdueOwner reports whether an owner is about to count as silent.
 func (d *Detector) HasOverdueOwner() bool {
-	return slices.ContainsFunc(d.nodes, func(n *node) bool { return n.rangeCount > 0 && n.overdue >= maxSilence/2 })
+	return slices.ContainsFunc(d.nodes, func(n *node) bool { return n.rangeCount > 0 && n.isOverdue() })
 }
 
 // ReachesPeers reports whether a node has reported that other nodes reach it.
@@ -159,7 +167,7 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		switch {
 		case d.sharesSilence(n):
-		case d.statuses[id] == protocol.Failed && !d.backoff.postponesTimeout(n):
+		case d.statuses[id] == protocol.Failed && (n.hasExited || n.isSilentFor(minSharedSilence, 0, &d.backoff)):
 			const reason = "it exited, or sends nothing to a majority of its journal group"
 			failures = append(failures, cluster.Failure{Journal: id, Reason: reason, IsSuspicion: !n.hasExited})
 		case reasons[id] != "" && n.rangeCount > 0 && maySealSuspects:

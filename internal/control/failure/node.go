@@ -34,8 +34,10 @@ var pathDescriptions = [pathCount]string{
 // node holds the measurements of the writer of one open journal.
 type node struct {
 	journal *cluster.Journal
-	domain  cluster.Location
-	site    cluster.Location
+	// host belongs to domain.
+	host               *host
+	domain, rack, site cluster.Location
+	distances          *siteDistances
 	// quorum is the number of replicas of which every commit needs one.
 	quorum     int
 	rangeCount int
@@ -43,7 +45,7 @@ type node struct {
 	openedAt time.Time
 	// aliveTime is the time for which a majority of the replicas has received from the node without interruption.
 	aliveTime time.Duration
-	// wasSilent means that overdue was at least maxSilence at the last observation.
+	// wasSilent means that overdue exceeded maxSilence by pauseAllowance at the last observation.
 	wasSilent bool
 	// hasExited means that the replicas reported its failure before their timeout.
 	hasExited bool
@@ -58,6 +60,8 @@ type node struct {
 	replicaPeak, overdue time.Duration
 	peaks                [pathCount]peakWindow[time.Duration]
 	bytesPerSecond       peakWindow[int64]
+	// longestOverdue is the maximum of overdue in the present silence.
+	longestOverdue time.Duration
 	// sharedPeerLag is the part of the present wait of the loops in which they had all failed, like those of their forwarders.
 	sharedPeerLag time.Duration
 
@@ -65,16 +69,12 @@ type node struct {
 }
 
 // applyReports sets the lags of all paths but peerPath.
-func (n *node) applyReports(elapsed time.Duration, roundTrips *cluster.SiteRoundTrips) {
-	getExcess := func(lag reportedLag, roundTrip int64) int64 {
-		normal, _ := roundTrips.GetNormal(n.site, lag.replicaSite)
-		return max(roundTrip-int64(normal), 0)
-	}
-	n.lags[replicaPath] = time.Duration(n.getAttested(func(lag reportedLag) int64 { return getExcess(lag, lag.Current) }))
-	n.replicaPeak = time.Duration(n.getAttested(func(lag reportedLag) int64 { return getExcess(lag, lag.Peak) }))
+func (n *node) applyReports(elapsed time.Duration) {
+	n.lags[replicaPath] = time.Duration(n.getAttested(func(lag reportedLag) int64 { return max(lag.Current-lag.normalRoundTrip, 0) }))
+	n.replicaPeak = time.Duration(n.getAttested(func(lag reportedLag) int64 { return max(lag.Peak-lag.normalRoundTrip, 0) }))
 	n.overdue = time.Duration(n.getAttested(reportedLag.GetOverdue))
 	n.bytesPerSecond.add(elapsed, n.getAttested(reportedLag.GetBytesPerSecond))
-	timing := roundTrips.GetTiming(n.site)
+	timing := n.distances.timing
 	transferLag := n.getAttested(reportedLag.GetTransferLag) - int64(timing.GetConfigStoreTime())
 	for _, lag := range n.reported {
 		if lag.Health.GetSequence() > n.health.GetSequence() {
@@ -135,6 +135,9 @@ func (n *node) applyPeerLag(attributed time.Duration) {
 	}
 	n.lags[peerPath] = max(attributed-n.sharedPeerLag-computeRecoveryAllowance(n.sharedPeerLag), 0)
 }
+
+// isOverdue reports whether n is about to count as silent.
+func (n *node) isOverdue() bool { return n.overdue >= maxSilence/2 }
 
 // isEstablished reports whether n has had the time to measure its own loops. n may be nil.
 func (n *node) isEstablished() bool { return n != nil && n.aliveTime >= 2*recoveryTime }

@@ -1,6 +1,8 @@
 package failure
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,23 +14,65 @@ import (
 // reportedLag is the entry of one replica's report for one node.
 type reportedLag struct {
 	*pb.WriterLag
-	replicaSite cluster.Location
+	normalRoundTrip int64
+}
+
+// siteDistances is what the nodes of one site share, so that an observation looks it up once for each report.
+type siteDistances struct {
+	timing cluster.Timing
+	// shortestPeak and normalRoundTrip belong to the report that is being collected.
+	shortestPeak, normalRoundTrip int64
+}
+
+// assignSites sets the distances of each node.
+func (d *Detector) assignSites() {
+	d.sites = map[cluster.Location]*siteDistances{}
+	for _, n := range d.nodes {
+		n.distances = cmp.Or(d.sites[n.site], &siteDistances{})
+		d.sites[n.site] = n.distances
+	}
 }
 
 // collectReports distributes the entries of reports to the nodes, and measures the round trips between the sites.
 func (d *Detector) collectReports(reports map[cluster.ReplicaID]*pb.WatchWritersResponse) {
 	for id, report := range reports {
+		if replica := d.state.Replicas[id]; replica != nil {
+			d.recordRoundTrips(replica.Location.GetSite(), report)
+		}
+	}
+	for site, distances := range d.sites {
+		distances.timing = d.roundTrips.GetTiming(site)
+	}
+	for id, report := range reports {
 		replica := d.state.Replicas[id]
 		if replica == nil {
 			continue
 		}
-		site := replica.Location.GetSite()
+		for site, distances := range d.sites {
+			normal, _ := d.roundTrips.GetNormal(site, replica.Location.GetSite())
+			distances.normalRoundTrip = int64(normal)
+		}
 		for _, lag := range report.GetLags() {
 			if n := d.nodesByID[cluster.JournalID(lag.Journal)]; n != nil {
-				// Current is too short for one round trip after a pause of the replica, and the normal round trip is a minimum.
-				d.roundTrips.Record(d.time, n.site, site, time.Duration(lag.Peak))
-				n.reported = append(n.reported, reportedLag{lag, site})
+				n.reported = append(n.reported, reportedLag{lag, n.distances.normalRoundTrip})
 			}
+		}
+	}
+}
+
+func (d *Detector) recordRoundTrips(replicaSite cluster.Location, report *pb.WatchWritersResponse) {
+	for _, distances := range d.sites {
+		distances.shortestPeak = math.MaxInt64
+	}
+	for _, lag := range report.GetLags() {
+		if n := d.nodesByID[cluster.JournalID(lag.Journal)]; n != nil {
+			// Current is too short for one round trip after a pause of the replica, and the normal round trip is a minimum.
+			n.distances.shortestPeak = min(n.distances.shortestPeak, lag.Peak)
+		}
+	}
+	for site, distances := range d.sites {
+		if distances.shortestPeak != math.MaxInt64 {
+			d.roundTrips.Record(d.time, site, replicaSite, time.Duration(distances.shortestPeak))
 		}
 	}
 }

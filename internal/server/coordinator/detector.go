@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,15 +19,20 @@ import (
 const (
 	reportTimeout = 5 * protocol.HeartbeatInterval
 	rewatchDelay  = 50 * time.Millisecond
+	// An observation takes time in proportion to the nodes, so reports within observationIntervalPerNode for each share one.
+	observationIntervalPerNode = 40 * time.Microsecond
+	maxObservationInterval     = 25 * time.Millisecond
 )
 
 // detector passes the reports of all replicas to a failure.Detector, and begins the seals that this decides.
 type detector struct {
-	scheduler   task.Scheduler
-	network     peer.Network
-	store       configStore
-	sealer      *sealer
-	hasReport   task.Signal
+	scheduler task.Scheduler
+	network   peer.Network
+	store     configStore
+	sealer    *sealer
+	hasReport task.Signal
+	// hasFailure is notified with hasReport if a replica lists other failed writers than before.
+	hasFailure  task.Signal
 	commitProbe *commitProbe
 
 	mutex    sync.Mutex
@@ -41,6 +47,7 @@ func newDetector(scheduler task.Scheduler, network peer.Network, store configSto
 		store:       store,
 		sealer:      sealer,
 		hasReport:   task.NewSignal(),
+		hasFailure:  task.NewSignal(),
 		commitProbe: &commitProbe{scheduler: scheduler, store: store, isRequested: task.NewSignal()},
 		reports:     map[cluster.ReplicaID]*pb.WatchWritersResponse{},
 	}
@@ -50,8 +57,18 @@ func (d *detector) run(ctx context.Context) {
 	d.scheduler.Go(func() { d.watchReplicas(ctx) })
 	d.scheduler.Go(func() { d.commitProbe.run(ctx) })
 	for d.scheduler.Wait(ctx, d.hasReport) {
+		task.TryReceive(d.hasFailure)
 		d.sealFailed(ctx, nil)
+		d.delayNextObservation(ctx)
 	}
+}
+
+// delayNextObservation returns at once for a failure, so that it never delays the takeover from a node that has exited.
+func (d *detector) delayNextObservation(ctx context.Context) {
+	interval := observationIntervalPerNode * time.Duration(len(d.store.Snapshot().Journals))
+	ctx, cancel := d.scheduler.WithTimeout(ctx, min(interval, maxObservationInterval))
+	defer cancel()
+	d.scheduler.Wait(ctx, d.hasFailure)
 }
 
 // sealFailed begins the seals that are due. reported has the reason for each suspect of the caller.
@@ -121,6 +138,9 @@ func (d *detector) watchReplica(ctx context.Context, id cluster.ReplicaID) {
 func (d *detector) setReport(id cluster.ReplicaID, report *pb.WatchWritersResponse) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if !slices.Equal(report.GetFailed(), d.reports[id].GetFailed()) {
+		d.hasFailure.Notify()
+	}
 	d.reports[id] = report
 	d.hasReport.Notify()
 }

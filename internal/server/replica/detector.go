@@ -6,10 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+// Every report has every writer and goes to every coordinator, and on busy hosts some lag is always urgent. So urgent reports are limited by their
+// entries. With 64 writers, the burst lasts for over 1 s at each tick, and a report then follows every 40 ms.
+const (
+	urgentLagsPerSecond = 1600
+	urgentLagBurst      = 4 * urgentLagsPerSecond
 )
 
 // detector publishes the replica's view of which writers are alive.
@@ -27,6 +36,7 @@ type detector struct {
 	activeCount int64 // The writers that have recently sent records.
 	roundTrips  cluster.SiteRoundTrips
 	publishedAt time.Time
+	urgentLags  *rate.Limiter
 	published   task.Broadcast
 	// syncStartedAt is zero unless a sync is running. longestSync is of those that have ended since publishedAt.
 	syncStartedAt time.Time
@@ -36,7 +46,7 @@ type detector struct {
 
 func newDetector(scheduler task.Scheduler) *detector {
 	return &detector{scheduler: scheduler, startedAt: scheduler.Now(), hasDisconnect: task.NewSignal(),
-		liveness: protocol.NewLiveness(scheduler.Now()), report: &pb.WatchWritersResponse{}}
+		liveness: protocol.NewLiveness(scheduler.Now()), report: &pb.WatchWritersResponse{}, urgentLags: rate.NewLimiter(urgentLagsPerSecond, urgentLagBurst)}
 }
 
 func (d *detector) recordRequest(id cluster.JournalID, echo time.Duration, request *pb.AppendRequest) {
@@ -122,7 +132,7 @@ func (d *detector) update(getState func() *cluster.State, replica cluster.Replic
 	timing := d.roundTrips.GetTiming(site)
 	isLagUrgent := func(lag *pb.WriterLag) bool { return protocol.IsUrgent(lag, timing) }
 	isUrgent := slices.ContainsFunc(report.Lags, isLagUrgent) || slices.ContainsFunc(d.report.Lags, isLagUrgent)
-	if isUrgent || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
+	if (isUrgent && d.urgentLags.AllowN(now, len(report.Lags))) || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
 		report.Uptime = int64(now.Sub(d.startedAt))
 		report.SyncLag, report.IsRepairing = int64(d.getSyncLag(now)), d.isRepairing
 		d.report, d.publishedAt, d.longestSync = report, now, 0

@@ -1,0 +1,114 @@
+package failure
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+)
+
+// A pause is a silence from which a node has recovered. Until it ends, it looks like a loss, so only
+// the earlier pauses of the same host can tell them apart. journal/decisions/stolen-cpu-time.md has the measurements.
+const (
+	pauseLifetime = 20 * time.Second
+	// Pauses of a host that end within pauseMergeTime count as one, because they affect all of its nodes.
+	pauseMergeTime = 100 * time.Millisecond
+	// A pause can be pauseFactor times as long as the usual one of its host.
+	pauseFactor = 2
+	// A host whose own pauses are shorter gets the limit of the others, up to maxPauseFactor times its own.
+	maxPauseFactor = 4
+	// Pauses are shared if 1/sharedPauseDivisor of the hosts, and minReferenceHosts, have them. A takeover then avoids none.
+	sharedPauseDivisor = 4
+)
+
+// host holds the pauses of one failure domain. It outlives the seals of its nodes.
+type host struct {
+	hasOpenJournal bool
+	// wasSuspected means that one of its nodes has returned from a seal on suspicion, which hid the end of a pause.
+	wasSuspected bool
+	pauses       []pause
+	longestPause time.Duration
+	// usualPause is longestPause, but at most pauseFactor times the second longest, so that a single one does not count.
+	usualPause time.Duration
+}
+
+type pause struct {
+	end      time.Time
+	duration time.Duration
+}
+
+func (h *host) recordPause(now time.Time, duration time.Duration) {
+	if last := len(h.pauses) - 1; last >= 0 && now.Sub(h.pauses[last].end).Abs() < pauseMergeTime {
+		h.pauses[last].duration = max(h.pauses[last].duration, duration)
+	} else {
+		h.pauses = append(h.pauses, pause{now, duration})
+	}
+}
+
+func (h *host) updateUsualPause(now time.Time) {
+	for len(h.pauses) > 0 && now.Sub(h.pauses[0].end).Abs() > pauseLifetime {
+		h.pauses = h.pauses[1:]
+	}
+	var longest, second time.Duration
+	for _, p := range h.pauses {
+		longest, second = max(longest, p.duration), max(second, min(longest, p.duration))
+	}
+	h.longestPause, h.usualPause = longest, min(longest, pauseFactor*second)
+}
+
+// assignHosts sets the host of each node.
+func (d *Detector) assignHosts() {
+	if d.hosts == nil {
+		d.hosts = map[cluster.Location]*host{}
+	}
+	for _, h := range d.hosts {
+		h.hasOpenJournal, h.wasSuspected = false, false
+	}
+	for _, n := range d.nodes {
+		n.host = cmp.Or(d.hosts[n.domain], &host{})
+		n.host.hasOpenJournal, d.hosts[n.domain] = true, n.host
+		if quarantine := d.state.Quarantines[n.journal.Node]; quarantine != nil && quarantine.IsSuspicion {
+			n.host.wasSuspected = true
+		}
+	}
+	maps.DeleteFunc(d.hosts, func(_ cluster.Location, h *host) bool { return !h.hasOpenJournal && len(h.pauses) == 0 })
+}
+
+// recordPauses omits a silence that all nodes have shared, and one that ends only because the reports do.
+func (d *Detector) recordPauses() {
+	for _, n := range d.nodes {
+		if 2*n.overdue < n.longestOverdue {
+			if n.aliveTime > 0 && d.reconnectGrace == 0 {
+				n.host.recordPause(d.time, n.longestOverdue+protocol.MaxEchoGap)
+			}
+			n.longestOverdue = 0
+		}
+		n.longestOverdue = max(n.longestOverdue, n.overdue)
+	}
+	var usualPauses []time.Duration
+	for _, h := range d.hosts {
+		if h.updateUsualPause(d.time); h.hasOpenJournal {
+			usualPauses = append(usualPauses, h.usualPause)
+		}
+	}
+	d.sharedPause = 0
+	if hostCount := len(usualPauses); hostCount > 1 {
+		slices.Sort(usualPauses)
+		d.sharedPause = usualPauses[hostCount-min(max(hostCount/sharedPauseDivisor, minReferenceHosts), hostCount)]
+	}
+}
+
+// computePauseAllowance returns what the pauses of h add to its tolerances. Those that other hosts
+// do not share get at most addedCost, by which a takeover exceeds the cheapest one.
+func (h *host) computePauseAllowance(sharedPause, addedCost time.Duration) time.Duration {
+	const baseLimit = maxSilence + protocol.MaxEchoGap
+	ownLimit := min(pauseFactor*h.usualPause, baseLimit+addedCost)
+	sharedLimit := pauseFactor * sharedPause
+	if !h.wasSuspected {
+		sharedLimit = min(sharedLimit, maxPauseFactor*h.longestPause)
+	}
+	return min(max(ownLimit, sharedLimit, baseLimit)-baseLimit, maxBackoff)
+}

@@ -1,0 +1,103 @@
+package failure
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// newLocatedFleet puts the host of each journal in the result of getRack.
+func newLocatedFleet(nodeCount int, getRack func(cluster.JournalID) string) *testFleet {
+	f := newTestFleet(nodeCount)
+	f.State, f.Detector = f.State.Clone(), Detector{}
+	for id, journal := range f.State.Journals {
+		journal.Location = cluster.Location(getRack(id) + "/" + string(journal.Location))
+	}
+	f.observeFor(5*time.Second, delayUpTo(0, 0))
+	return f
+}
+
+// silenceUpTo makes the journals up to last overdue from the start.
+func silenceUpTo(last uint64) degradation {
+	return func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
+		if lag.Journal <= last {
+			lag.Current, lag.Overdue = lag.Current+int64(elapsed), int64(elapsed)
+		}
+	}
+}
+
+// pauseHosts pauses each host with a journal from first to last for duration in every 2 s, at different times.
+func pauseHosts(first, last uint64, duration time.Duration) degradation {
+	return func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
+		phase := elapsed%(2*time.Second) - time.Duration(lag.Journal-1)/2*100*ms
+		if lag.Journal >= first && lag.Journal <= last && phase > protocol.MaxEchoGap && phase <= duration {
+			lag.Overdue = int64(phase - protocol.MaxEchoGap)
+			lag.Current = lag.Overdue
+		}
+	}
+}
+
+// learnPauses lets the pauses of the hosts from first to last grow to 300 ms, and requires that none is sealed.
+func (f *testFleet) learnPauses(t *testing.T, first, last uint64) {
+	for _, duration := range []time.Duration{110 * ms, 200 * ms, 300 * ms} {
+		sealed, _ := f.observeFor(4*time.Second, pauseHosts(first, last, duration))
+		require.Empty(t, sealed, "duration=%v", duration)
+	}
+}
+
+func (f *testFleet) requireDetection(t *testing.T, last uint64, minTime, maxTime time.Duration) {
+	sealed, elapsed := f.observeFor(5*time.Second, silenceUpTo(last))
+	require.Len(t, sealed, int(last))
+	require.GreaterOrEqual(t, elapsed, minTime)
+	require.LessOrEqual(t, elapsed, maxTime)
+}
+
+func TestSharedPausesSealNoNodeAndDelayOnlyTheLossOfAHostThatHasThem(t *testing.T) {
+	newFleet := func(firstPausing uint64) *testFleet {
+		f := newLocatedFleet(32, func(id cluster.JournalID) string { return fmt.Sprintf("site%d/rack", int(id-1)/16) })
+		f.learnPauses(t, firstPausing, 32)
+		return f
+	}
+	t.Run("a host without pauses", func(t *testing.T) { newFleet(3).requireDetection(t, 2, 0, maxSilence+20*ms) })
+	t.Run("a host with pauses", func(t *testing.T) { newFleet(1).requireDetection(t, 2, 500*ms, 600*ms) })
+	t.Run("a site of hosts with pauses", func(t *testing.T) { newFleet(1).requireDetection(t, 16, 0, 180*ms) })
+	t.Run("a host whose pauses have ended", func(t *testing.T) {
+		f := newFleet(1)
+		f.observeFor(pauseLifetime, delayUpTo(0, 0))
+		f.requireDetection(t, 2, 0, maxSilence+20*ms)
+	})
+}
+
+func TestUsualPausesExcludeNoHost(t *testing.T) {
+	f := newTestFleet(16)
+	f.learnPauses(t, 1, 16)
+	f.observeFor(1500*ms, pauseHosts(1, 16, 300*ms))
+	require.Empty(t, f.listExcluded())
+}
+
+func TestPausesOfOneHostAreToleratedOnlyWhileATakeoverCostsMore(t *testing.T) {
+	for bytesPerSecond, expected := range map[int64]journalIDs{400 << 10: {1, 2}, 6 << 20: nil} {
+		f := newTestFleet(16)
+		var sealed journalIDs
+		for _, duration := range []time.Duration{110 * ms, 200 * ms, 350 * ms} {
+			sealed, _ = f.observeFor(4*time.Second, func(lag *pb.WriterLag, member int, elapsed time.Duration) {
+				lag.BytesPerSecond = bytesPerSecond
+				pauseHosts(1, 2, duration)(lag, member, elapsed)
+			})
+		}
+		require.Equal(t, expected, sealed, "bytesPerSecond=%d", bytesPerSecond)
+	}
+}
+
+func TestSinglePauseDelaysNoDetection(t *testing.T) {
+	f := newTestFleet(16)
+	sealed, _ := f.observeFor(2*time.Second, pauseHosts(1, 16, 110*ms))
+	require.Empty(t, sealed)
+	f.requireDetection(t, 2, 0, maxSilence+20*ms)
+}
