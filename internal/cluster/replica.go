@@ -71,6 +71,21 @@ func (s *State) ListAvailableGroups() (groups []string) {
 	return groups
 }
 
+// HasRecordedMajority reports whether a majority of the voters of a journal is at addresses that a restore would find. It is true for an absent journal.
+func (s *State) HasRecordedMajority(id JournalID) bool {
+	journal := s.Journals[id]
+	if journal == nil {
+		return true
+	}
+	voters, newCount := s.ListVoters(journal), 0
+	for _, voter := range voters {
+		if voter.HasNewAddress {
+			newCount++
+		}
+	}
+	return newCount == 0 || len(voters)-newCount >= Majority(len(voters))
+}
+
 // ConfirmAddresses clears HasNewAddress of each replica that isRecorded accepts.
 func ConfirmAddresses(isRecorded func(*Replica) bool) Decision {
 	return func(state *State) (steps []Step, _ error) {

@@ -94,6 +94,15 @@ func TestScenarioRestoreAfterTheMoveOfAWholeGroupKeepsEveryWrite(t *testing.T) {
 	}
 }
 
+// The records that the owner has sent since the move are only on the new disks. Its successor finds their marks.
+func TestScenarioTakeoverAfterTheMoveOfAWholeGroupAcknowledgesNoResentWrite(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		owner := c.FindOwner(c.workload.streams[0].rangeIndex)
+		c.operator.Process.AfterFunc(2*time.Second, func() { owner.Crash(time.Second) })
+		makeGroupMoveScript(false)(c)
+	})
+}
+
 func TestScenarioRestoreCountsADiskWhoseRebuildEndedAfterTheLastCheckpoint(t *testing.T) {
 	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
 		rebuilt, lost := c.Replicas[0], c.Replicas[1]

@@ -33,6 +33,8 @@ const (
 	stateUpdateDelay = 5 * time.Millisecond
 )
 
+var errUnrecordedReplicas = errors.New("no checkpoint has the new addresses of most replicas of the journal")
+
 // MarkReader is *group.SliceReader.
 type MarkReader interface {
 	ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) (dedup.Table, error)
@@ -354,7 +356,8 @@ func (s *Sequencer) loadSliceMarks(ctx context.Context, owned *ownedRange, first
 	defer owned.marks.loadMutex.Unlock()
 	for {
 		err := s.readPendingMarks(ctx, owned, firstEpoch)
-		if !errors.Is(err, group.ErrReleased) || !s.config.Scheduler.Sleep(ctx, stateUpdateDelay) {
+		awaitsState := errors.Is(err, group.ErrReleased) || errors.Is(err, errUnrecordedReplicas)
+		if !awaitsState || !s.config.Scheduler.Sleep(ctx, stateUpdateDelay) {
 			return err
 		}
 	}
@@ -371,6 +374,10 @@ func (s *Sequencer) readPendingMarks(ctx context.Context, owned *ownedRange, fir
 		epoch := base.Pending[0].Epoch
 		if epoch < firstEpoch || owned.marks.isSliceLoaded[epoch] {
 			continue
+		}
+		// A mark acknowledges its mutation, whose record may be only on disks that a restore would not find.
+		if !state.HasRecordedMajority(base.Pending[0].Journal) {
+			return errUnrecordedReplicas
 		}
 		inherited, err := s.config.Slices.ReadMarks(ctx, state, base)
 		if err != nil {
