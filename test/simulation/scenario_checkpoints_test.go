@@ -91,3 +91,28 @@ func TestScenarioNodesShareCheckpoints(t *testing.T) {
 		c.loop.Stop() // The check of the reclamation would simulate minutes of an idle fleet.
 	})
 }
+
+func TestScenarioFlushesOfALargeClusterWaitForACommonCheckpoint(t *testing.T) {
+	t.Parallel()
+	const duration = 6 * time.Second
+	settings := MakeDefaultSettings()
+	settings.RangeCount, settings.SkipsDiskAudits = 16384, true
+	script := func(c *Cluster) {
+		c.WaitUntilServing()
+		c.Sleep(time.Second)
+		start, flushed := c.Now(), c.GetState()
+		revisions := map[int64]bool{}
+		for ; c.Now() < start+duration; c.Sleep(10 * time.Millisecond) {
+			revisions[c.GetState().Checkpointed.Revision] = true
+		}
+		// The oldest node saves one in each flush interval, which covers all flushes.
+		if maxCount := int(duration/settings.Node.FlushInterval) + 2; len(revisions) > maxCount {
+			c.Fail("flushes share checkpoints", "%d checkpoints in %v, expected at most %d", len(revisions), duration, maxCount)
+		}
+		if c.GetState().Checkpointed.Revision < flushed.GetLastFlushRevision() {
+			c.Fail("every flush gets a checkpoint", "none has revision %d", flushed.GetLastFlushRevision())
+		}
+		c.loop.Stop()
+	}
+	runSeeds(t, *firstSeed, 1, func(uint64) Scenario { return Scenario{settings, script} }, map[string]int{})
+}

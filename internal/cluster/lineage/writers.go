@@ -38,3 +38,8 @@ func findMissingRevision(later, earlier cluster.VersionVector) (missingRevision 
 	}
 	return missingRevision
 }
+
+// ProvesDescent reports whether the version vectors alone show that later, of the same generation, has every transaction of earlier.
+func ProvesDescent(later, earlier cluster.VersionVector) bool {
+	return len(earlier) > 0 && IncludesWriters(later, earlier) && !mayHaveRemovedNewestWriter(later, earlier)
+}

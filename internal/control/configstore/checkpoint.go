@@ -93,3 +93,26 @@ func DecodeCheckpoint(data []byte) (*cluster.State, error) {
 	}
 	return decodeState(entries, revision)
 }
+
+// DecodeCheckpointPrefix decodes the records that precede the ranges, from the first bytes of a checkpoint. No checksum covers them.
+// It returns nil if data is invalid, or ends before the first range.
+func DecodeCheckpointPrefix(data []byte) *cluster.State {
+	decoder := wire.NewDecoder(data, checkpointVersion)
+	revision, _ := int64(decoder.ReadUvarint()), decoder.ReadUvarint()
+	var entries []*mvccpb.KeyValue
+	for decoder.HasMore() {
+		key := append([]byte(statePrefix), decoder.ReadBytes()...)
+		if !isRangeKey(string(key)) {
+			entries = append(entries, &mvccpb.KeyValue{Key: key, Value: decoder.ReadBytes()})
+			continue
+		}
+		config, err := decodeClusterConfig(entries)
+		if err != nil {
+			return nil
+		}
+		config.RangeCount = 0
+		state, _ := decodeRecords(config, entries, revision) // It is nil after an error.
+		return state
+	}
+	return nil
+}

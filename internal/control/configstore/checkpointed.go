@@ -79,7 +79,7 @@ func (s *Store) AdvanceCheckpointedRevision(
 			progressTime = s.scheduler.Now()
 		}
 		previous = progress
-		attemptTimeout := max(minAttemptTimeout, 2*time.Duration(s.checkpointDuration.Load()))
+		attemptTimeout := max(minAttemptTimeout, s.Snapshot().GetCheckpointDelay(), 2*time.Duration(s.checkpointDuration.Load()))
 		isOverdue := s.scheduler.Since(attemptTime).Abs() >= attemptTimeout || s.scheduler.Since(progressTime).Abs() >= progressTimeout
 		if progress.AttemptRevision <= progress.Revision || progress.HasAttemptFailed || isOverdue {
 			if revision, err := s.attemptCheckpoint(ctx, progress, save); !errors.Is(err, errMarkerConflict) {
@@ -100,15 +100,12 @@ func (s *Store) readProgress(ctx context.Context) (progress cluster.CheckpointPr
 	return progress, err
 }
 
-func (s *Store) readKeys(ctx context.Context, prefix string) (entries []*mvccpb.KeyValue, _ error) {
-	err := s.pool.retry(ctx, "read the progress of the checkpoints", requestHedgeDelay, func(ctx context.Context, member etcd.Member) error {
-		response, err := member.Get(ctx, etcd.GetRequest{Key: prefix, IsPrefix: true})
-		if err == nil {
-			entries = response.Entries
-		}
-		return err
-	})
-	return entries, err
+func (s *Store) readKeys(ctx context.Context, prefix string) ([]*mvccpb.KeyValue, error) {
+	response, err := s.readLinearizably(ctx, "read the progress of the checkpoints", etcd.GetRequest{Key: prefix, IsPrefix: true})
+	if err != nil {
+		return nil, err
+	}
+	return response.Entries, nil
 }
 
 // attemptCheckpoint records the revision of its marker, and only in a history that has the marker.

@@ -65,7 +65,7 @@ func selectKeys(omitsRoots bool) etcd.KeyRange {
 
 // reload publishes a new listing. It fails only when ctx ends.
 func (m *mirror) reload(ctx context.Context) error {
-	state, listing, err := m.readState(ctx, m.roots != nil)
+	state, listing, err := m.readState(ctx, m.roots != nil, m.pool.retry)
 	if err != nil {
 		return err
 	}
@@ -73,13 +73,13 @@ func (m *mirror) reload(ctx context.Context) error {
 	return nil
 }
 
-func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.State, listing *etcd.GetResponse, err error) {
+func (m *mirror) readState(ctx context.Context, isLimited bool, retry retryFunc) (state *cluster.State, listing *etcd.GetResponse, err error) {
 	keys := selectKeys(isLimited)
 	if m.snapshots.getCurrent() == nil {
 		// A small read finds a member that answers much sooner than the hedge of a listing. The listing reports any error.
 		_, _ = m.pool.runAttempt(ctx, listHedgeDelay, requestHedgeDelay, checkQuorum)
 	}
-	err = m.pool.retry(ctx, "list the cluster state", listHedgeDelay, func(ctx context.Context, member etcd.Member) (err error) {
+	err = retry(ctx, "list the cluster state", listHedgeDelay, func(ctx context.Context, member etcd.Member) (err error) {
 		earlier := m.snapshots.getCurrent()
 		listing, err = member.Get(ctx, etcd.GetRequest{Key: keys.Start, End: keys.End})
 		if err != nil {

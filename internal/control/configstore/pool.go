@@ -20,8 +20,8 @@ const (
 	// would otherwise fail every attempt. The hedges continue meanwhile, so a longer one delays no recovery.
 	requestTimeout    = 5 * time.Second
 	maxRequestTimeout = 4 * requestTimeout
-	// maxListingTimeout bounds the timeout of a listing, which doubles further while etcd answers small reads.
-	maxListingTimeout = 16 * requestTimeout
+	// The timeout of a listing doubles up to maxListingDoublingCount times, while etcd answers small reads.
+	maxListingDoublingCount = 4
 	// blockedRequestAge is far above the time of an election.
 	blockedRequestAge      = 2 * time.Second
 	failureWarningInterval = 4 * time.Second
@@ -38,6 +38,8 @@ type memberPool struct {
 	hedges       *retry.Budget
 	// commitLatency is the time.Duration of the last successful call of Commit.
 	commitLatency atomic.Int64
+	// listingDoublingCount is how often the timeout and the hedge delay of a listing are doubled. Its hedges would share a slow link.
+	listingDoublingCount atomic.Int32
 
 	history *history
 	// getKnownRevision returns a revision that the history has reached, or zero.
@@ -61,6 +63,9 @@ func newMemberPool(scheduler task.Scheduler, members []etcd.Member, history *his
 
 // requestFunc is one attempt of an idempotent request. It returns ErrReplaced if the last answer contradicts the history.
 type requestFunc func(context.Context, etcd.Member) error
+
+// retryFunc is memberPool.retry or memberPool.runAttempts.
+type retryFunc func(ctx context.Context, operation string, hedgeDelay time.Duration, request requestFunc) error
 
 // pickMember returns the preferred member, or the next one that is connected and has not diverged.
 func (p *memberPool) pickMember() (index int, _ etcd.Member) {
@@ -95,9 +100,18 @@ func (p *memberPool) retryAdvisory(ctx context.Context, operation string, reques
 
 func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDelay time.Duration, request requestFunc) error {
 	warnedAt, timeout := p.scheduler.Now(), requestTimeout
+	isListing := hedgeDelay >= listHedgeDelay
 	for attempt := 1; ; attempt++ {
-		cause, err := p.runAttempt(ctx, timeout, hedgeDelay, request)
+		var doublingCount int32
+		if isListing {
+			doublingCount = p.listingDoublingCount.Load()
+		}
+		startTime := p.scheduler.Now()
+		cause, err := p.runAttempt(ctx, max(timeout, requestTimeout<<doublingCount), hedgeDelay<<doublingCount, request)
 		if err == nil {
+			if isListing {
+				p.recordListingTime(doublingCount, p.scheduler.Since(startTime))
+			}
 			return nil
 		}
 		if p.scheduler.Since(warnedAt) >= failureWarningInterval {
@@ -105,9 +119,8 @@ func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDel
 			warnedAt = p.scheduler.Now()
 		}
 		if errors.Is(cause, context.DeadlineExceeded) {
-			isListing := hedgeDelay >= listHedgeDelay
-			if isListing && timeout < maxListingTimeout && p.answersSmallRead(ctx) {
-				timeout, hedgeDelay = 2*timeout, 2*hedgeDelay
+			if isListing && doublingCount < maxListingDoublingCount && p.answersSmallRead(ctx) {
+				p.listingDoublingCount.CompareAndSwap(doublingCount, doublingCount+1)
 			} else if timeout < maxRequestTimeout {
 				timeout *= 2
 			}
@@ -121,6 +134,19 @@ func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDel
 		}
 	}
 }
+
+// recordListingTime moves the hedge delay towards the duration of a listing.
+func (p *memberPool) recordListingTime(doublingCount int32, duration time.Duration) {
+	switch hedgeDelay := listHedgeDelay << doublingCount; {
+	case doublingCount > 0 && duration < hedgeDelay/4:
+		p.listingDoublingCount.CompareAndSwap(doublingCount, doublingCount-1)
+	case doublingCount < maxListingDoublingCount && duration > hedgeDelay+hedgeDelay/2:
+		p.listingDoublingCount.CompareAndSwap(doublingCount, doublingCount+1)
+	}
+}
+
+// getListingSlowdown returns the factor by which the timeout of a listing exceeds requestTimeout.
+func (p *memberPool) getListingSlowdown() time.Duration { return 1 << p.listingDoublingCount.Load() }
 
 func (p *memberPool) answersSmallRead(ctx context.Context) bool {
 	_, err := p.runAttempt(ctx, requestTimeout, requestHedgeDelay, checkQuorum)

@@ -24,6 +24,7 @@ type Store struct {
 	mirror    *mirror
 	writers   *writerPool
 	unlisted  *unlistedMembers
+	listings  *sharedListings
 	migrate   Migration // It is nil outside a server.
 	// checkpointDuration is the time.Duration of the last checkpoint of AdvanceCheckpointedRevision.
 	checkpointDuration atomic.Int64
@@ -43,6 +44,7 @@ func Open(scheduler task.Scheduler, connect etcd.Connector) (*Store, error) {
 		connect:   connect,
 		history:   newHistory(),
 		unlisted:  &unlistedMembers{byEndpoint: map[string]etcd.Coordinator{}},
+		listings:  &sharedListings{mutex: scheduler.NewMutex()},
 		writers:   &writerPool{scheduler: scheduler},
 		snapshots: &publisher{scheduler: scheduler},
 	}
@@ -144,15 +146,6 @@ func (s *Store) Follow(ctx context.Context, apply func(*cluster.State)) {
 		apply(state)
 		return false
 	})
-}
-
-// ReadState returns a state that includes every change committed before the
-// call. It reads all keys, and bypasses the mirror.
-func (s *Store) ReadState(ctx context.Context) (*cluster.State, error) {
-	ctx, cancel := s.scheduler.WithTimeout(ctx, 2*requestTimeout)
-	defer cancel()
-	state, _, err := s.mirror.readState(ctx, false)
-	return state, err
 }
 
 // Replaced returns a channel that is closed when a loaded Store finds another history.

@@ -59,9 +59,9 @@ func (s *Service) runGarbageCollector(ctx context.Context, owner Owner) {
 func (s *Service) runCheckpoints(ctx context.Context, interval time.Duration) {
 	defer s.Diagnostics.RecordCheckpoint(nil) // Another node takes this task over.
 	s.Scheduler.Repeat(ctx, interval, func() {
-		state, err := configstore.CompleteState(ctx, s.ConfigStore.Snapshot(), s.ConfigStore.ReadState)
+		version, err := s.ConfigStore.ReadVersion(ctx)
 		if err == nil {
-			err = s.SaveRevision(ctx, state.GetLastChangeRevision())
+			err = s.SaveRevision(ctx, version.GetLastChangeRevision())
 		}
 		s.Diagnostics.RecordCheckpoint(err)
 		if err != nil && ctx.Err() == nil {

@@ -41,6 +41,7 @@ type ConfigStore interface {
 	gc.StateReader
 	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
 	ReadMarkedState(context.Context) (*cluster.State, error)
+	ReadVersion(context.Context) (*cluster.State, error)
 	ListRegisteredNodes(context.Context) ([]configstore.Registration, error)
 }
 

@@ -101,6 +101,14 @@ func (a *addressRecorder) findOrSaveCheckpoint(ctx context.Context, state *clust
 	if err := a.readCheckpoint(ctx); err != nil || !a.hasUnrecordedAddress(state) {
 		return err
 	}
+	if state.GetCheckpointDelay() > 0 { // Every node waits for the address, and they can share a large checkpoint.
+		if err := a.node.rootSaver.saveRevision(ctx, state.Revision); err != nil {
+			return err
+		}
+		if err := a.readCheckpoint(ctx); err != nil || !a.hasUnrecordedAddress(state) {
+			return err
+		}
+	}
 	if err := a.node.SaveCheckpoint(ctx, state); err != nil {
 		return err
 	}
@@ -115,7 +123,7 @@ func (a *addressRecorder) readCheckpoint(ctx context.Context) error {
 	if !isFound {
 		return err
 	}
-	saved, err := checkpoint.Read(ctx, a.node.objects, newest)
+	saved, err := checkpoint.ReadWithoutRanges(ctx, a.node.objects, newest)
 	if errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	}

@@ -47,6 +47,14 @@ func (c *fakeConfigStore) ReadState(context.Context) (*cluster.State, error) {
 	return c.Snapshot(), nil
 }
 
+func (c *fakeConfigStore) ReadVersion(context.Context) (*cluster.State, error) {
+	return c.Snapshot(), nil
+}
+
+func (c *fakeConfigStore) ReadIsOpen(_ context.Context, id cluster.JournalID) (bool, error) {
+	return c.Snapshot().IsOpen(id), nil
+}
+
 func (c *fakeConfigStore) ReadMarkedState(context.Context) (*cluster.State, error) {
 	return c.Snapshot(), nil
 }

@@ -90,6 +90,7 @@ type ConfigStore interface {
 	Follow(context.Context, func(*cluster.State))
 	Commit(context.Context, *cluster.State, []cluster.Step) error
 	AdvanceCheckpointedRevision(ctx context.Context, requiredRevision int64, save func(context.Context, *cluster.State) error) (int64, error)
+	ReadIsOpen(context.Context, cluster.JournalID) (bool, error)
 	IsBlocked() bool
 	WaitForQuorum(context.Context) error
 	ProbeCommit(context.Context) error
@@ -188,7 +189,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network, Site: config.Location.GetSite()}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
-	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
+	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadIsOpen), config.CacheBytes)
 	n.connectAdministration(dependencies)
 	n.storeSync = storesync.NewService(storesync.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects, Pins: n.pins,
