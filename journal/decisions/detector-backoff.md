@@ -84,3 +84,5 @@ No hard limit on the number of seals remains, apart from the comparison with the
 A wrong guess: the first runs of A and B had 45 to 78 seals with pauses of 3 s. Seals by the replicas' timeout did not count as suspicions, and a node that resumed looked like one that had exited.
 
 The budget, the surcharge, the allowance and the adaptive timeout had about 210 lines. The backoff has about 120.
+
+The backoff has since been withdrawn from most silences: see [the pauses of a host](stolen-cpu-time.md).

@@ -1,0 +1,27 @@
+# The cost of checkpoints with many ranges
+
+**Problem.** With 65,536 ranges, a checkpoint has 6 to 8 MB. 256 nodes wrote about 500 in 11 minutes. Each cost a listing of the config store, a read of the head and two uploads to each store.
+After a restart, every node listed the state and read the head twice, and 136 of them exceeded the 3 s of that check.
+
+| Cause | Change |
+| --- | --- |
+| Each flush asked for a checkpoint at once | It waits for 160 µs for each range beyond 4,096, up to 10 s, unless the journal is half full. The periodic checkpoint of the oldest node, which knows the head, usually covers it |
+| A node that had never saved one waited 1 s for the attempt of another, and then competed with it | It waits as long as that delay |
+| The oldest node listed the state every 10 s to see whether it had changed | It reads the version vector |
+| A starting node compared all ranges with the head | It compares the version vectors, which prove descent by themselves. They precede the ranges in a checkpoint, so 64 KiB usually suffice. Any doubt leads to the whole comparison |
+| Every node read the head for the addresses of the replicas, and saved its own checkpoint for a new one | It reads the same 64 KiB, and they share the checkpoint |
+| Each missing object listed the state | It reads the key of the node's journal |
+| Concurrent listings, and their hedges, shared a slow link until all timed out | Callers share a listing, and the hedge delay follows its duration |
+
+## Differences were not built
+
+A link could hold only the ranges that differ from a base. With a flush of 23 KB and a base of 6 MB, a new base every 23 links is best, and a link then costs 520 KB on average: 11 times less. This is calculated.
+The delay gains a similar factor with no new format. It leaves one or two checkpoints in 10 s, which is 1.2 to 2.4 MB/s for each store.
+With differences, every rule about a head that is damaged, lost, in transit or pruned would also need a case for its base, and those rules protect against deletions after a rollback.
+A checkpoint therefore still grows with the ranges. Its rate no longer grows with the nodes or the flushes.
+
+## What it costs
+
+- The journal frees a flush up to 2 s later with 16,384 ranges, and up to 10 s later with 65,536. Nothing changes up to 4,096.
+- A starting node of a large cluster no longer checks the roots that follow the head. A copy of the store that lacks only those is refused by the confirmation instead, before any write to it.
+- No checksum covers the beginning of a checkpoint. It can only confirm what etcd shows. The confirmation and every new link still read the whole head.

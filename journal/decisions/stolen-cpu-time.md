@@ -1,0 +1,32 @@
+# A host is judged by its own pauses
+
+**Problem.** Virtual machines pause for tens to hundreds of milliseconds while other tenants run. The [backoff](detector-backoff.md) ended the resulting seals by raising the limits of all nodes, so it also delayed real takeovers.
+`TestScenarioHostsLoseCPUTimeToOtherTenants` reproduces that: two sites of six hosts, which lose 0 to 50% of their time in log-normal pauses of up to 400 ms.
+
+**The limit.** A pause and a loss look alike until the pause ends. A host with pauses of 400 ms therefore cannot be both kept and replaced within 400 ms. A host without pauses can, and so can a site, whose hosts never all pause together.
+
+## Options
+
+The figures are from the simulation. The takeover times run from the loss to the commit of the seals.
+
+| Design | Host without pauses, s | Host with pauses | Site | Seals in `pauseOwners` of up to 0.25; 1; 3 s | Its worst stall, s |
+| --- | --- | --- | --- | --- | --- |
+| The backoff (4 seeds, with two nodes on each host) | 1.7 to 2.6 | 1.6 to 3.1 | 3.3 to 3.4 | At most 6; 1 to 8; 49 to 60 | 13.0 |
+| A. Only the pauses of each host, and the backoff for 3 s after four separate silences | 0.13 to 0.18 | 0.69 to 0.83 | 0.34 to 0.40 | 7 in the first seed, above the limit of 6 | |
+| B. A, and a host that was sealed gets the shared limit | 0.14 to 0.17 (3 seeds) | 0.65 to 0.73 | 0.34 to 0.39 | 3 to **7**; 5 to 10; 50 to **88** | 12.0 |
+| C. B, with one step of the backoff in the first 3 s of a shared lag, and a saturation that lasts while any silence is unexplained | 0.12 to 0.17 | 0.57 to 0.85 | 0.26 to 0.30 | 1 to 4; 2 to 7; 31 to 55 | **17.2** |
+| D. C, with the longer of the backoff and the pause limit instead of their sum | Within the test's limits | | | Only the last was repeated: 50 to 60 (16 seeds) | 9.9 |
+
+The other rows have 8 seeds, and their last column is that of the pauses of 3 s. D is kept. A to C were steps of one change, and have no commits of their own.
+With C, 0 to 2 hosts were sealed in the first 5 s of the pauses, and none in the next 15. The backoff had sealed 1 or 2 in the first 5 s, and up to 2 more in the next 25.
+
+- A wrong guess was that the pauses could replace the backoff. A pause above the limit ends in a seal, so its length is never seen, and an abrupt saturation seals most nodes before any history exists.
+- A seal is not recorded as a pause, because the faults of a rack would then raise its limit for the next one.
+- Merging the pauses of a host within 100 ms instead of 500 ms was expected to shorten the first phase. It changed nothing measurable.
+- A site first got 1/n of the allowance of its n hosts. Hosts that fail one after another look like a saturation, whose 3 s then still cost 375 ms with eight.
+- The acknowledgements of TCP would show that the kernel of a silent host runs. That was not built: they also continue for a stopped process, and cease for a paused virtual machine.
+
+## The cost of the detector
+
+An observation of 256 nodes and 24 replicas took 0.86 ms in `BenchmarkObserve`, and 2,400 urgent reports a second each asked for one. It takes 0.54 ms without the lookups of sites for each entry (one run each), and there are at most 100 a second.
+Urgent reports are limited to a quarter at 64 nodes in a group, after a burst. That can add 30 ms to a detection while lags persist.
