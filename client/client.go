@@ -54,6 +54,8 @@ type Client struct {
 	callPacers    *sync.Map // From address to *callPacer.
 	verifiedNames *verifiedNames
 	hints         *query.Hints
+	// getClosingWriter returns the one Writer of CloseTagRequest, because every range stores a mark of each.
+	getClosingWriter func() *Writer
 	// A view, such as a result of OpenSnapshot, has other options in reader, and shares the fields above.
 	reader source.Reader
 	// keepsFlaggedSamples is set in a result of WithFlaggedSamples, and omitsFlaggedPoints in one of WithoutFlaggedSamples.
@@ -85,6 +87,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 		}
 	}
 	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map), verifiedNames: new(verifiedNames)}
+	c.getClosingWriter = sync.OnceValue(func() *Writer { return c.NewWriter(WriterOptions{RetryTimeout: updateTagsTimeout}) })
 	c.reader, c.hints = source.NewReader(task.System, queryRouter{c}), new(query.Hints)
 	c.dialer.SetDialFunc(options.DialContext)
 	c.dialer.DetectGateway(ctx)

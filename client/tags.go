@@ -152,9 +152,7 @@ func (c *Client) CloseTagRequest(ctx context.Context) error {
 	if _, isNumbered := requestid.GetRequest(ctx); !isNumbered {
 		return nil
 	}
-	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
-	defer writer.Close()
-	ids := requestid.ListClosingIDs(c.RangeCount())
+	writer, ids := c.getClosingWriter(), requestid.ListClosingIDs(c.RangeCount())
 	return writer.sendAuxiliaryMutations(ctx, len(ids), func(index int) *Ack {
 		ack := writer.newRequestAck(ctx)
 		ack.write.AddClosing(writer.layouts.getLayout(series.Stream{ID: ids[index], Name: ids[index].String()}))

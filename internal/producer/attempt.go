@@ -76,13 +76,10 @@ func (p *part) makeRequestMark() *pb.RequestMark {
 	return mark
 }
 
-// getClosingProducer returns the producer of the marks with which the request of a has ended its updates of tags.
+// getClosingProducer returns the producer of the marks with which the requests of the client of a end their updates of tags.
+// Every range stores one, so each request replaces the mark of the previous one.
 func (a *attempt) getClosingProducer() uint64 {
-	hashed := binary.LittleEndian.AppendUint64(nil, a.request.Producer)
-	if a.request.Attempt == nil {
-		hashed = binary.LittleEndian.AppendUint64(hashed, a.request.Number)
-	}
-	return xxhash.Sum64(hashed) | 1
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, a.request.Producer)) | 1
 }
 
 // failRefusedAttempts fails the unsent attempts of l to which a refusal by an owner of release 0.4.0 applies.

@@ -25,6 +25,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/requestid"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -35,6 +36,7 @@ func TestNames(t *testing.T) {
 		"TagComparisons": testTagComparisons, "ConcurrentSharedSuffix": testConcurrentSharedSuffix, "PipelinedSharedSuffix": testPipelinedSharedSuffix,
 		"LiteralIDs": testLiteralIDs, "ReusedID": testReusedID, "LateAttempt": testLateAttemptCreatesNoStream,
 		"LateTagUpdate": testLateTagUpdateChangesNoLaterStream, "SpellingOfID": testDeletionAcceptsEachSpellingOfAnID,
+		"MarksOfTagUpdates": testTagUpdatesOfOneProducerShareTheirMarks,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -270,6 +272,25 @@ func testLateTagUpdateChangesNoLaterStream(t *testing.T, s *testServer) {
 	closingID := requestid.ListClosingIDs(s.client.RangeCount())[0].String()
 	require.Empty(t, s.listNames(t, "contains="+closingID))
 	require.NotContains(t, s.requireStatus(t, "GET /v1/deletions", "", http.StatusOK), closingID)
+}
+
+func testTagUpdatesOfOneProducerShareTheirMarks(t *testing.T, s *testServer) {
+	const updateCount = 20
+	s.writeStream(t, "marked/a", "", "1", "1")
+	// measureMarks returns the size of the marks in a range without that stream.
+	measureMarks := func(snapshotName string) int {
+		for index := range updateCount {
+			s.newNumberedRequest(44, "PATCH /v1/streams?prefix=marked/", fmt.Sprintf(`{"tags":{"index":"%d"}}`, index)).sendUntilStored(t)
+		}
+		s.requireStatus(t, "POST /v1/snapshots", fmt.Sprintf(`{"name":%q}`, snapshotName), http.StatusOK)
+		ranges := s.cluster.LoadConfigStore(t.Context()).Snapshot().Ranges
+		root, err := treeformat.ParseRoot(ranges[(int(series.RangeOf(series.IDFromName("marked/a"), len(ranges)))+1)%len(ranges)].Root)
+		require.NoError(t, err)
+		return int(root.Marks.Length)
+	}
+	firstBytes := measureMarks("first-marks")
+	require.Positive(t, firstBytes)
+	require.Less(t, measureMarks("second-marks"), firstBytes+updateCount)
 }
 
 func testDeletionAcceptsEachSpellingOfAnID(t *testing.T, s *testServer) {

@@ -335,6 +335,50 @@ func TestUndoRestoresRollupsButNoExpiredLatePoint(t *testing.T) {
 	require.Equal(t, series.Interval{Start: 5, End: 100}, reader.Expiry.GetRollupSpan(), "the later rollup replaces the first")
 }
 
+func TestUndoRestoresTheLatePointsOfItsRollups(t *testing.T) {
+	r, id := newTestRange(t, tinyShape), testIDs[0]
+	r.writesIndex = true
+	cutoffs := Cutoffs{PointsBefore: 100, StatisticsBefore: series.MinTime, Width: 10}
+	r.write(id, makeRamp(0, 110))
+	r.flush(Maintenance{})
+	r.expireAll(cutoffs)
+	late := series.Points{Times: []int64{5, 6, 55}, Values: []float64{-1, -2, -3}}
+	r.write(id, late)
+	r.deleteAndFlush(1, id)
+	r.write(id, makeRamp(110, 10))
+	r.flush(Maintenance{})
+	cutoffs.PointsBefore = 120
+	r.expireAll(cutoffs)
+	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
+	checkRaw(t, r.openStream(id), series.AllTime, late)
+}
+
+func TestUndoIsRefusedIfAnotherDeletionWouldDivideARollup(t *testing.T) {
+	for _, isFlushedBetween := range []bool{false, true} {
+		r, id := newTestRange(t, tinyShape), testIDs[0]
+		r.writesIndex = true
+		r.write(id, makeRamp(0, 100))
+		r.flush(Maintenance{})
+		r.expireAll(Cutoffs{PointsBefore: 100, StatisticsBefore: series.MinTime, Width: 10})
+		for index, interval := range []series.Interval{{Start: 20, End: 60}, {Start: 30, End: 40}, {Start: 53, End: 60}} {
+			r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: series.DeletionID(index + 1), Time: 1}, Interval: interval})
+			if isFlushedBetween || index == 2 {
+				r.flush(Maintenance{})
+			}
+		}
+		_, err := r.store.PlanUndo(t.Context(), r.state.Root, DeletionSet{{id, 1}: true})
+		require.True(t, series.HasCode(err, series.CodeInvalid), err)
+
+		r.undo(DeletionSet{{id, 1}: true, {id, 3}: true}, 1<<20, func() {})
+		reader, firstTimes := r.openStream(id), []int64{}
+		require.NoError(t, reader.WithRollups(reader.Expiry).VisitRollups(t.Context(), series.Interval{Start: 20, End: 60}, func(kept *rollup.Rollup) error {
+			firstTimes = append(firstTimes, kept.First)
+			return nil
+		}))
+		require.Equal(t, []int64{20, 40, 50}, firstTimes)
+	}
+}
+
 func TestRepairGivesUpOnlyTheDamagedRollups(t *testing.T) {
 	r, id := newTestRange(t, tinyShape), testIDs[0]
 	r.writesIndex = true

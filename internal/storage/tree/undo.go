@@ -134,7 +134,7 @@ type undoTask struct {
 }
 
 // PlanUndo returns the undo of the requested deletions.
-// It fails with series.CodeNotFound unless root has all of them, undone or not.
+// It fails with series.CodeNotFound unless root has all of them, undone or not, and with series.CodeInvalid if it would divide a rollup.
 func (s *Store) PlanUndo(ctx context.Context, root []byte, requested DeletionSet) (*Undo, error) {
 	_, records, err := s.loadUndoLog(ctx, root)
 	if err != nil {
@@ -161,6 +161,9 @@ func (s *Store) PlanUndo(ctx context.Context, root []byte, requested DeletionSet
 	}
 	if missingCount := len(requested) - len(isFound); missingCount > 0 {
 		return nil, series.Errorf(series.CodeNotFound, "%d deletions are unknown, or their undo period has ended", missingCount)
+	}
+	if err := undo.checkRollupBounds(ctx, records); err != nil {
+		return nil, err
 	}
 	return undo, nil
 }
@@ -197,8 +200,8 @@ func (u *Undo) PrepareStep(ctx context.Context, root []byte, maxBytes int) (Undo
 			streams[task.stream] = &streamStep{streamUndo: newStreamUndo(logs[task.stream], u.requested), store: u.store, root: root}
 		}
 		restore := streams[task.stream].restorePoints
-		if task.restoresRollups && streams[task.stream].expiry != nil {
-			break // The task must compare its rollups with those that this step adds.
+		if streams[task.stream].expiry != nil {
+			break // The task must compare its record with the rollups that this step adds.
 		} else if task.restoresRollups {
 			restore = streams[task.stream].restoreRollups
 		}
@@ -271,19 +274,29 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 			s.restoreMetadata(ctx, stream)
 		}
 	}
-	if len(restored) == 0 {
+	if len(restored) > 0 {
+		if copier.current, _, err = s.openCurrent(ctx, task.stream); err == nil {
+			restored, err = s.omitExpiredPoints(ctx, recordIndex, deltas, restored, copier.current)
+		}
+	}
+	if err != nil {
+		return err
+	} else if len(restored) == 0 {
 		task.start = series.EndOfTime
 		return nil
 	}
 	copier.source, copier.restored = s.openRecord(record, deltas, restored), restored
-	copier.current, err = s.store.OpenStream(ctx, treeread.RangeState{Root: s.root}, task.stream)
-	if series.HasCode(err, series.CodeNotFound) {
-		copier.current = s.store.OpenEmptyStream()
-	} else if err != nil {
-		return err
-	}
 	task.start, err = copier.copyMissing(ctx, series.Interval{Start: restored[0].Start, End: restored[len(restored)-1].End})
 	return err
+}
+
+// openCurrent returns an empty reader for a stream that the root lacks.
+func (s *streamStep) openCurrent(ctx context.Context, id series.StreamID) (_ *treeread.Reader, exists bool, _ error) {
+	current, err := s.store.OpenStream(ctx, treeread.RangeState{Root: s.root}, id)
+	if series.HasCode(err, series.CodeNotFound) {
+		return s.store.OpenEmptyStream(), false, nil
+	}
+	return current, true, err
 }
 
 // restoreMetadata adds the description of stream, unless it would have no effect because the root has one.

@@ -89,23 +89,26 @@ func (s *streamUndo) isOmitted(record *treeformat.UndoRecord, deletionIndex int)
 // That includes what an earlier undo has left out, because a requested deletion covered it.
 func (s *streamUndo) listRestoredIntervals(recordIndex int) []series.Interval {
 	record := s.log[recordIndex]
-	var omitted, needed []series.Interval
+	var needed []series.Interval
+	for _, interval := range s.listOmittedIntervals(record) {
+		needed = s.undoing.AppendCovered(needed, interval, recordIndex)
+	}
+	excluded := slices.Concat(intervalset.Invert(needed), record.Erased)
+	for _, interval := range needed {
+		excluded = s.effective.AppendCovered(excluded, interval, recordIndex+1)
+	}
+	return intervalset.Invert(intervalset.Merge(excluded))
+}
+
+// listOmittedIntervals returns those of the omitted deletions of record, merged.
+func (s *streamUndo) listOmittedIntervals(record *treeformat.UndoRecord) []series.Interval {
+	var omitted []series.Interval
 	for index, logged := range record.Deletions {
 		if s.isOmitted(record, index) {
 			omitted = append(omitted, logged.Interval)
 		}
 	}
-	for _, interval := range intervalset.Merge(omitted) {
-		needed = s.undoing.AppendCovered(needed, interval, recordIndex)
-	}
-	excluded := slices.Concat(intervalset.Invert(needed), record.Erased)
-	if record.Expiry != nil && record.ErasedPointsEnd > series.MinTime {
-		excluded = append(excluded, series.Interval{Start: series.MinTime, End: record.ErasedPointsEnd})
-	}
-	for _, interval := range needed {
-		excluded = s.effective.AppendCovered(excluded, interval, recordIndex+1)
-	}
-	return intervalset.Invert(intervalset.Merge(excluded))
+	return intervalset.Merge(omitted)
 }
 
 // hasWithheldPoints reports whether a deletion that stays in effect may cover points of an omitted one.

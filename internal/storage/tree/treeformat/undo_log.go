@@ -33,7 +33,7 @@ type UndoRecord struct {
 	// Erased holds, in time order, the disjoint intervals that the retention or a repair has since deleted permanently.
 	// An undo restores nothing in them, because it cannot know whether a later write had replaced a point.
 	Erased []series.Interval
-	// With Expiry, an undo restores no point before ErasedPointsEnd either, but it does restore rollups there.
+	// With Expiry, an undo restores only rollups before ErasedPointsEnd, and the late points within them.
 	ErasedPointsEnd int64
 }
 
