@@ -7,7 +7,7 @@ const (
 	maxLiveSpan = 2 * time.Second
 	// The rate is that of about the last liveRateSpan of timestamps.
 	liveRateSpan = time.Second
-	// A shorter span counts as minLiveRateSpan, because the clocks of a producer's devices differ.
+	// Less than minLiveRateSpan of timestamps shows no rate. A burst of any size can have them.
 	minLiveRateSpan = 100 * time.Millisecond
 )
 
@@ -42,5 +42,8 @@ func (m *liveRateMeter) recordFrames(lastTime, costBytes int64) {
 }
 
 func (m *liveRateMeter) getBytesPerSecond() int64 {
-	return int64(m.sizeBytes / max(m.span, minLiveRateSpan).Seconds())
+	if m.span < minLiveRateSpan {
+		return 0
+	}
+	return int64(m.sizeBytes / m.span.Seconds())
 }

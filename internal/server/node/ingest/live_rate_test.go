@@ -38,3 +38,9 @@ func TestHistoryHasNoLiveRate(t *testing.T) {
 	}
 	require.Zero(t, meter.getBytesPerSecond())
 }
+
+func TestBurstOfDenseTimestampsHasNoLiveRate(t *testing.T) {
+	var meter liveRateMeter
+	meter.recordMutations(makeLiveFrames(0, time.Millisecond, 8*time.Microsecond, 64<<10))
+	require.Zero(t, meter.getBytesPerSecond())
+}
