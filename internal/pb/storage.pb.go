@@ -1061,6 +1061,282 @@ func (x *CheckStoreResponse) GetSynchronizedStores() []string {
 	return nil
 }
 
+type JoinShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"` // The node must write this journal, and have confirmed its object stores.
+	Store         string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	JoinNumber    uint64                 `protobuf:"varint,3,opt,name=join_number,json=joinNumber,proto3" json:"join_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinShare) Reset() {
+	*x = JoinShare{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinShare) ProtoMessage() {}
+
+func (x *JoinShare) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinShare.ProtoReflect.Descriptor instead.
+func (*JoinShare) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *JoinShare) GetJournal() uint64 {
+	if x != nil {
+		return x.Journal
+	}
+	return 0
+}
+
+func (x *JoinShare) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *JoinShare) GetJoinNumber() uint64 {
+	if x != nil {
+		return x.JoinNumber
+	}
+	return 0
+}
+
+type CompareRootsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         *JoinShare             `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	Roots         [][]byte               `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"`
+	Bases         [][]byte               `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"` // The joining store has the objects of these. There is one for each root.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareRootsRequest) Reset() {
+	*x = CompareRootsRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareRootsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareRootsRequest) ProtoMessage() {}
+
+func (x *CompareRootsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareRootsRequest.ProtoReflect.Descriptor instead.
+func (*CompareRootsRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CompareRootsRequest) GetShare() *JoinShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *CompareRootsRequest) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+func (x *CompareRootsRequest) GetBases() [][]byte {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+type CompareRootsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsComplete    bool                   `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`  // It is false, and the other fields are empty, if an object is missing or damaged.
+	Objects       []string               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`                           // Those that the roots need beyond their bases.
+	MinSizes      []int64                `protobuf:"varint,3,rep,packed,name=min_sizes,json=minSizes,proto3" json:"min_sizes,omitempty"` // The end of the last needed blob in each of them.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareRootsResponse) Reset() {
+	*x = CompareRootsResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareRootsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareRootsResponse) ProtoMessage() {}
+
+func (x *CompareRootsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareRootsResponse.ProtoReflect.Descriptor instead.
+func (*CompareRootsResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CompareRootsResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *CompareRootsResponse) GetObjects() []string {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *CompareRootsResponse) GetMinSizes() []int64 {
+	if x != nil {
+		return x.MinSizes
+	}
+	return nil
+}
+
+type CopyObjectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         *JoinShare             `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	Object        string                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyObjectRequest) Reset() {
+	*x = CopyObjectRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyObjectRequest) ProtoMessage() {}
+
+func (x *CopyObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyObjectRequest.ProtoReflect.Descriptor instead.
+func (*CopyObjectRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CopyObjectRequest) GetShare() *JoinShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *CopyObjectRequest) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+type CopyObjectResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CopiedBytes   int64                  `protobuf:"varint,1,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"` // It is 0 if no store has an intact copy. The joining store is then unchanged.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyObjectResponse) Reset() {
+	*x = CopyObjectResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyObjectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyObjectResponse) ProtoMessage() {}
+
+func (x *CopyObjectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyObjectResponse.ProtoReflect.Descriptor instead.
+func (*CopyObjectResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CopyObjectResponse) GetCopiedBytes() int64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
 type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
@@ -1071,7 +1347,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[17]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1359,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[17]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1372,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{17}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetRetentionRequest) GetRetention() int64 {
@@ -1121,7 +1397,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[18]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1409,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[18]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1422,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{23}
 }
 
 var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
@@ -1230,11 +1506,30 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x12CheckStoreResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12+\n" +
 	"\x11configured_stores\x18\x02 \x03(\tR\x10configuredStores\x12/\n" +
-	"\x13synchronized_stores\x18\x03 \x03(\tR\x12synchronizedStores\"d\n" +
+	"\x13synchronized_stores\x18\x03 \x03(\tR\x12synchronizedStores\"\\\n" +
+	"\tJoinShare\x12\x18\n" +
+	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\tR\x05store\x12\x1f\n" +
+	"\vjoin_number\x18\x03 \x01(\x04R\n" +
+	"joinNumber\"o\n" +
+	"\x13CompareRootsRequest\x12,\n" +
+	"\x05share\x18\x01 \x01(\v2\x16.phasordb.v1.JoinShareR\x05share\x12\x14\n" +
+	"\x05roots\x18\x02 \x03(\fR\x05roots\x12\x14\n" +
+	"\x05bases\x18\x03 \x03(\fR\x05bases\"n\n" +
+	"\x14CompareRootsResponse\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12\x18\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\x12\x1b\n" +
+	"\tmin_sizes\x18\x03 \x03(\x03R\bminSizes\"Y\n" +
+	"\x11CopyObjectRequest\x12,\n" +
+	"\x05share\x18\x01 \x01(\v2\x16.phasordb.v1.JoinShareR\x05share\x12\x16\n" +
+	"\x06object\x18\x02 \x01(\tR\x06object\"7\n" +
+	"\x12CopyObjectResponse\x12!\n" +
+	"\fcopied_bytes\x18\x01 \x01(\x03R\vcopiedBytes\"d\n" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12/\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\x16\n" +
-	"\x14SetRetentionResponse2\xec\v\n" +
+	"\x14SetRetentionResponse2\x90\r\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
@@ -1245,6 +1540,9 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\tFindProbe\x12\x1d.phasordb.v1.FindProbeRequest\x1a\x1e.phasordb.v1.FindProbeResponse\x12M\n" +
 	"\n" +
 	"CheckStore\x12\x1e.phasordb.v1.CheckStoreRequest\x1a\x1f.phasordb.v1.CheckStoreResponse\x12S\n" +
+	"\fCompareRoots\x12 .phasordb.v1.CompareRootsRequest\x1a!.phasordb.v1.CompareRootsResponse\x12M\n" +
+	"\n" +
+	"CopyObject\x12\x1e.phasordb.v1.CopyObjectRequest\x1a\x1f.phasordb.v1.CopyObjectResponse\x12S\n" +
 	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponse\x12h\n" +
 	"\x13ChangeRetentionRule\x12'.phasordb.v1.ChangeRetentionRuleRequest\x1a(.phasordb.v1.ChangeRetentionRuleResponse\x12_\n" +
 	"\x10PreviewRetention\x12$.phasordb.v1.PreviewRetentionRequest\x1a%.phasordb.v1.PreviewRetentionResponse\x12V\n" +
@@ -1271,7 +1569,7 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_storage_proto_rawDescData
 }
 
-var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*PreferRunRequest)(nil),            // 0: phasordb.v1.PreferRunRequest
 	(*PreferRunResponse)(nil),           // 1: phasordb.v1.PreferRunResponse
@@ -1290,74 +1588,85 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*FindProbeResponse)(nil),           // 14: phasordb.v1.FindProbeResponse
 	(*CheckStoreRequest)(nil),           // 15: phasordb.v1.CheckStoreRequest
 	(*CheckStoreResponse)(nil),          // 16: phasordb.v1.CheckStoreResponse
-	(*SetRetentionRequest)(nil),         // 17: phasordb.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),        // 18: phasordb.v1.SetRetentionResponse
-	(*Interval)(nil),                    // 19: phasordb.v1.Interval
-	(*Stream)(nil),                      // 20: phasordb.v1.Stream
-	(*CallTicket)(nil),                  // 21: phasordb.v1.CallTicket
-	(*ChangeRetentionRuleRequest)(nil),  // 22: phasordb.v1.ChangeRetentionRuleRequest
-	(*PreviewRetentionRequest)(nil),     // 23: phasordb.v1.PreviewRetentionRequest
-	(*CaptureRangesRequest)(nil),        // 24: phasordb.v1.CaptureRangesRequest
-	(*BackUpDataRequest)(nil),           // 25: phasordb.v1.BackUpDataRequest
-	(*CopyRangesRequest)(nil),           // 26: phasordb.v1.CopyRangesRequest
-	(*UndoDeletionsRequest)(nil),        // 27: phasordb.v1.UndoDeletionsRequest
-	(*SetUndoPeriodRequest)(nil),        // 28: phasordb.v1.SetUndoPeriodRequest
-	(*ChangeRetentionRuleResponse)(nil), // 29: phasordb.v1.ChangeRetentionRuleResponse
-	(*PreviewRetentionResponse)(nil),    // 30: phasordb.v1.PreviewRetentionResponse
-	(*CaptureRangesResponse)(nil),       // 31: phasordb.v1.CaptureRangesResponse
-	(*BackUpDataResponse)(nil),          // 32: phasordb.v1.BackUpDataResponse
-	(*CopyRangesResponse)(nil),          // 33: phasordb.v1.CopyRangesResponse
-	(*UndoDeletionsResponse)(nil),       // 34: phasordb.v1.UndoDeletionsResponse
-	(*SetUndoPeriodResponse)(nil),       // 35: phasordb.v1.SetUndoPeriodResponse
+	(*JoinShare)(nil),                   // 17: phasordb.v1.JoinShare
+	(*CompareRootsRequest)(nil),         // 18: phasordb.v1.CompareRootsRequest
+	(*CompareRootsResponse)(nil),        // 19: phasordb.v1.CompareRootsResponse
+	(*CopyObjectRequest)(nil),           // 20: phasordb.v1.CopyObjectRequest
+	(*CopyObjectResponse)(nil),          // 21: phasordb.v1.CopyObjectResponse
+	(*SetRetentionRequest)(nil),         // 22: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),        // 23: phasordb.v1.SetRetentionResponse
+	(*Interval)(nil),                    // 24: phasordb.v1.Interval
+	(*Stream)(nil),                      // 25: phasordb.v1.Stream
+	(*CallTicket)(nil),                  // 26: phasordb.v1.CallTicket
+	(*ChangeRetentionRuleRequest)(nil),  // 27: phasordb.v1.ChangeRetentionRuleRequest
+	(*PreviewRetentionRequest)(nil),     // 28: phasordb.v1.PreviewRetentionRequest
+	(*CaptureRangesRequest)(nil),        // 29: phasordb.v1.CaptureRangesRequest
+	(*BackUpDataRequest)(nil),           // 30: phasordb.v1.BackUpDataRequest
+	(*CopyRangesRequest)(nil),           // 31: phasordb.v1.CopyRangesRequest
+	(*UndoDeletionsRequest)(nil),        // 32: phasordb.v1.UndoDeletionsRequest
+	(*SetUndoPeriodRequest)(nil),        // 33: phasordb.v1.SetUndoPeriodRequest
+	(*ChangeRetentionRuleResponse)(nil), // 34: phasordb.v1.ChangeRetentionRuleResponse
+	(*PreviewRetentionResponse)(nil),    // 35: phasordb.v1.PreviewRetentionResponse
+	(*CaptureRangesResponse)(nil),       // 36: phasordb.v1.CaptureRangesResponse
+	(*BackUpDataResponse)(nil),          // 37: phasordb.v1.BackUpDataResponse
+	(*CopyRangesResponse)(nil),          // 38: phasordb.v1.CopyRangesResponse
+	(*UndoDeletionsResponse)(nil),       // 39: phasordb.v1.UndoDeletionsResponse
+	(*SetUndoPeriodResponse)(nil),       // 40: phasordb.v1.SetUndoPeriodResponse
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
-	19, // 0: phasordb.v1.PreferRunRequest.intervals:type_name -> phasordb.v1.Interval
+	24, // 0: phasordb.v1.PreferRunRequest.intervals:type_name -> phasordb.v1.Interval
 	8,  // 1: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
-	20, // 2: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
-	19, // 3: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
+	25, // 2: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
+	24, // 3: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
 	8,  // 4: phasordb.v1.MeasureStoreResponse.damages:type_name -> phasordb.v1.Damage
-	21, // 5: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
-	2,  // 6: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
-	4,  // 7: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
-	6,  // 8: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
-	9,  // 9: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
-	11, // 10: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	13, // 11: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
-	15, // 12: phasordb.v1.StorageService.CheckStore:input_type -> phasordb.v1.CheckStoreRequest
-	17, // 13: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	22, // 14: phasordb.v1.StorageService.ChangeRetentionRule:input_type -> phasordb.v1.ChangeRetentionRuleRequest
-	23, // 15: phasordb.v1.StorageService.PreviewRetention:input_type -> phasordb.v1.PreviewRetentionRequest
-	24, // 16: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	25, // 17: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
-	26, // 18: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
-	27, // 19: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	27, // 20: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	28, // 21: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	0,  // 22: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
-	0,  // 23: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
-	3,  // 24: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	5,  // 25: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	7,  // 26: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	10, // 27: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	12, // 28: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	14, // 29: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	16, // 30: phasordb.v1.StorageService.CheckStore:output_type -> phasordb.v1.CheckStoreResponse
-	18, // 31: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	29, // 32: phasordb.v1.StorageService.ChangeRetentionRule:output_type -> phasordb.v1.ChangeRetentionRuleResponse
-	30, // 33: phasordb.v1.StorageService.PreviewRetention:output_type -> phasordb.v1.PreviewRetentionResponse
-	31, // 34: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	32, // 35: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
-	33, // 36: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
-	34, // 37: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	34, // 38: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	35, // 39: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	1,  // 40: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
-	1,  // 41: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
-	24, // [24:42] is the sub-list for method output_type
-	6,  // [6:24] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 5: phasordb.v1.CompareRootsRequest.share:type_name -> phasordb.v1.JoinShare
+	17, // 6: phasordb.v1.CopyObjectRequest.share:type_name -> phasordb.v1.JoinShare
+	26, // 7: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
+	2,  // 8: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
+	4,  // 9: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
+	6,  // 10: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
+	9,  // 11: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
+	11, // 12: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
+	13, // 13: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
+	15, // 14: phasordb.v1.StorageService.CheckStore:input_type -> phasordb.v1.CheckStoreRequest
+	18, // 15: phasordb.v1.StorageService.CompareRoots:input_type -> phasordb.v1.CompareRootsRequest
+	20, // 16: phasordb.v1.StorageService.CopyObject:input_type -> phasordb.v1.CopyObjectRequest
+	22, // 17: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	27, // 18: phasordb.v1.StorageService.ChangeRetentionRule:input_type -> phasordb.v1.ChangeRetentionRuleRequest
+	28, // 19: phasordb.v1.StorageService.PreviewRetention:input_type -> phasordb.v1.PreviewRetentionRequest
+	29, // 20: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
+	30, // 21: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	31, // 22: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	32, // 23: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	32, // 24: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	33, // 25: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	0,  // 26: phasordb.v1.StorageService.PreferRun:input_type -> phasordb.v1.PreferRunRequest
+	0,  // 27: phasordb.v1.StorageService.PreferOwnRun:input_type -> phasordb.v1.PreferRunRequest
+	3,  // 28: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	5,  // 29: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	7,  // 30: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	10, // 31: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	12, // 32: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	14, // 33: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	16, // 34: phasordb.v1.StorageService.CheckStore:output_type -> phasordb.v1.CheckStoreResponse
+	19, // 35: phasordb.v1.StorageService.CompareRoots:output_type -> phasordb.v1.CompareRootsResponse
+	21, // 36: phasordb.v1.StorageService.CopyObject:output_type -> phasordb.v1.CopyObjectResponse
+	23, // 37: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	34, // 38: phasordb.v1.StorageService.ChangeRetentionRule:output_type -> phasordb.v1.ChangeRetentionRuleResponse
+	35, // 39: phasordb.v1.StorageService.PreviewRetention:output_type -> phasordb.v1.PreviewRetentionResponse
+	36, // 40: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	37, // 41: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	38, // 42: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	39, // 43: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	39, // 44: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	40, // 45: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	1,  // 46: phasordb.v1.StorageService.PreferRun:output_type -> phasordb.v1.PreferRunResponse
+	1,  // 47: phasordb.v1.StorageService.PreferOwnRun:output_type -> phasordb.v1.PreferRunResponse
+	28, // [28:48] is the sub-list for method output_type
+	8,  // [8:28] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_storage_proto_init() }
@@ -1377,7 +1686,7 @@ func file_phasordb_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_storage_proto_rawDesc), len(file_phasordb_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

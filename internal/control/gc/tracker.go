@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -20,6 +21,8 @@ type Tracker struct {
 	holds          map[*Hold]bool
 	nextFlush      uint64
 	runningFlushes map[uint64]bool
+	// runningReads has a channel for each call of Hold.PinRecords, which closes it.
+	runningReads []chan struct{}
 }
 
 // NewTracker returns a tracker of a node whose mirror of the config store is getState.
@@ -56,11 +59,32 @@ func (h *Hold) PinRange(index uint32) *cluster.State {
 	return state
 }
 
-// PinRecord pins the root of record. It protects that root only if a later linearizable read still finds it.
-func (h *Hold) PinRecord(record *cluster.Range) {
-	h.tracker.mutex.Lock()
-	defer h.tracker.mutex.Unlock()
-	h.ranges = append(h.ranges, record)
+// PinRecords pins the roots of the records that read returns from a linearizable read. A collector has either
+// asked for the pins before that read, and so has an earlier state, or receives them after WaitForRecords.
+func (h *Hold) PinRecords(read func() []*cluster.Range) {
+	t, finished := h.tracker, make(chan struct{})
+	defer close(finished)
+	t.mutex.Lock()
+	t.runningReads = append(t.runningReads, finished)
+	t.mutex.Unlock()
+	records := read()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	h.ranges = append(h.ranges, records...)
+	t.runningReads = slices.DeleteFunc(t.runningReads, func(other chan struct{}) bool { return other == finished })
+}
+
+// WaitForRecords must precede the GetPins for a collector. It waits for the calls of Hold.PinRecords that have begun.
+func (t *Tracker) WaitForRecords(ctx context.Context, scheduler task.Scheduler) error {
+	t.mutex.Lock()
+	reads := slices.Clone(t.runningReads)
+	t.mutex.Unlock()
+	for _, finished := range reads {
+		if !scheduler.Wait(ctx, finished) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // Release unpins the roots. It is idempotent.

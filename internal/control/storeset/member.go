@@ -93,11 +93,16 @@ func (m *Member) markFailure(ctx context.Context, err error) error {
 
 // Put implements objectstore.Store.
 func (m *Member) Put(ctx context.Context, name string, data []byte) error {
-	err := m.markFailure(ctx, m.objects.Put(ctx, name, data))
+	err := m.PutCopy(ctx, name, data)
 	if len(data) <= 1 { // Each test repeats such an upload.
 		return err
 	}
 	return m.recordUpload(err, len(data))
+}
+
+// PutCopy is Put for an upload that no flush waits for. GetUploadFailure omits its failure.
+func (m *Member) PutCopy(ctx context.Context, name string, data []byte) error {
+	return m.markFailure(ctx, m.objects.Put(ctx, name, data))
 }
 
 // PutIfAbsent implements objectstore.Store.

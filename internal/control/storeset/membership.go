@@ -21,6 +21,12 @@ func FormatMembershipName(state *cluster.State, joinNumber uint64) string {
 	return fmt.Sprintf("%s%016x-%016x", membershipPrefix, state.Generation, joinNumber)
 }
 
+// FormatCheckedName returns the name of the object which shows that a join has checked the objects that the store had at its location.
+// It sorts before the memberships, so DeleteObsoleteMemberships deletes it.
+func (m *Member) FormatCheckedName(state *cluster.State) string {
+	return fmt.Sprintf("%s%016x--checked-%s", membershipPrefix, state.Generation, m.LocationDigest)
+}
+
 // BeginMembership stores the object by which HasMembership shows that the store was neither emptied since, nor reverted to an earlier time.
 func (m *Member) BeginMembership(ctx context.Context, state *cluster.State, joinNumber uint64) error {
 	return m.Put(ctx, FormatMembershipName(state, joinNumber), []byte{0})

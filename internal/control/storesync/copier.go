@@ -1,34 +1,36 @@
 package storesync
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/lineage"
-	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/retry"
-	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// rangesPerBatch is the number of roots that are pinned at a time. It grows while the batches are short, because each one reads the whole state.
-	rangesPerBatch    = 32
-	maxRangesPerBatch = 1024
-	// maxConcurrentWalks hides the round trips to a distant store. Each walk has rangesPerBatch ranges.
-	maxConcurrentWalks   = 8
+	// A batch is the changed ranges whose roots are pinned at a time. Each one reads the whole state, and ends with its slowest copy.
+	// So its size follows batchDuration, which also bounds the names that it holds.
+	minRangesPerBatch = 32
+	maxRangesPerBatch = 16384
+	maxBatchGrowth    = 8
+	batchDuration     = 10 * time.Second
+	rangesPerWalk     = 32
+	// maxConcurrentWalks bounds the requests in the stores. A walk has one for each of its ranges.
+	maxConcurrentWalks   = 16
 	progressInterval     = 2 * time.Second
 	snapshotPollInterval = 500 * time.Millisecond
 )
@@ -52,10 +54,10 @@ type copier struct {
 	destination joiningStore
 	trees       TreeStore
 	// base is a state whose objects the destination has.
-	base       *cluster.State
-	lastState  *cluster.State
-	continuity *continuityCheck
-	copying    task.Semaphore
+	base             *cluster.State
+	lastState        *cluster.State
+	continuity       *continuityCheck
+	walkers, copiers *workerPool
 
 	mutex    sync.Mutex
 	progress cluster.Store
@@ -65,14 +67,15 @@ type copier struct {
 	nextTime time.Time
 }
 
-// newCopier takes a nil base for a store that may be empty.
-func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, base *cluster.State) *copier {
+// newCopier takes a state from after the start of the join, and a nil base for a store that may be empty.
+func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, state, base *cluster.State) *copier {
 	if base == nil {
-		base = cluster.NewState(0, len(s.ConfigStore.Snapshot().Ranges))
+		base = cluster.NewState(0, len(state.Ranges))
 	}
 	return &copier{
 		Service: s, journal: journal, destination: joiningStore{s.Stores.FindMember(joining.Name)}, trees: s.NewTreeStore(s.Stores), base: base,
-		continuity: s.newContinuityCheck(joining), isComplete: map[string]bool{}, copying: s.Scheduler.NewSemaphore(maxConcurrentCopies), progress: joining,
+		lastState: state, continuity: s.newContinuityCheck(joining), isComplete: map[string]bool{}, progress: joining,
+		walkers: s.newWorkerPool(journal, joining, maxConcurrentWalks), copiers: s.newWorkerPool(journal, joining, maxConcurrentCopies),
 	}
 }
 
@@ -82,7 +85,7 @@ func (c *copier) beginMembership(ctx context.Context, hasBase bool) error {
 	isMember, err := c.destination.HasMembership(ctx, state, c.progress.JoinNumber)
 	if err == nil && !isMember && c.progress.CopiedRangeCount == 0 {
 		if !hasBase {
-			err = c.replaceDamagedObjects(objectstore.WithSlowTransfers(ctx))
+			err = c.checkExistingObjects(ctx, state)
 		}
 		if err == nil {
 			err = c.destination.BeginMembership(ctx, state, c.progress.JoinNumber)
@@ -92,6 +95,18 @@ func (c *copier) beginMembership(ctx context.Context, hasBase bool) error {
 		return err
 	}
 	return c.continuity.resume(ctx)
+}
+
+// checkExistingObjects reads them only in the first of the joins that a failing store needs, because that takes as long as their copy.
+func (c *copier) checkExistingObjects(ctx context.Context, state *cluster.State) error {
+	marker := c.destination.FormatCheckedName(state)
+	if isChecked, err := objectstore.HasObject(ctx, c.destination, marker); isChecked || err != nil {
+		return err
+	}
+	if err := c.replaceDamagedObjects(objectstore.WithSlowTransfers(ctx)); err != nil || !state.Permits(cluster.FormatVersion6) {
+		return err
+	}
+	return c.destination.Member.Put(ctx, marker, []byte{0})
 }
 
 // copyAll continues at the stored progress.
@@ -104,12 +119,12 @@ func (c *copier) copyAll(ctx context.Context) error {
 	if err := c.retryUntilRepaired(ctx, func() error { return c.copySnapshots(ctx) }); err != nil {
 		return err
 	}
+	prefixes := slices.Concat(immutablePrefixes, mutablePrefixes)
 	// Only a listing names these objects. A store that is empty during both listings is empty during the check between them.
 	for range 2 {
-		for _, prefix := range slices.Concat(immutablePrefixes, mutablePrefixes) {
-			if err := c.copyPrefix(ctx, prefix); err != nil {
-				return err
-			}
+		copyPrefix := func(ctx context.Context, index int) error { return c.copyPrefix(ctx, prefixes[index]) }
+		if err := c.Scheduler.ForEach(ctx, len(prefixes), len(prefixes), copyPrefix); err != nil {
+			return err
 		}
 		if err := c.confirmStores(ctx); err != nil {
 			return err
@@ -129,37 +144,59 @@ func (c *copier) confirmStores(ctx context.Context) error {
 // rangeBatch has the indexes from start to end-1.
 type rangeBatch struct{ start, end int }
 
+// selectBatch returns the ranges from start on that include changedCount of those whose root has other blobs than its base, and whether they include any.
+func selectBatch(roots, bases [][]byte, start, changedCount int) (batch rangeBatch, hasChanges bool) {
+	for batch = (rangeBatch{start, start}); batch.end < len(roots); batch.end++ {
+		if treewalk.HasSameBlobs(roots[batch.end], bases[batch.end]) {
+			continue
+		}
+		if changedCount == 0 {
+			break
+		}
+		changedCount, hasChanges = changedCount-1, true
+	}
+	return batch, hasChanges
+}
+
+// copyInBatches calls copyBatch for all changed ranges from start on. getRoots returns the roots of all ranges.
+func (c *copier) copyInBatches(getRoots func() [][]byte, bases [][]byte, start int, copyBatch func(rangeBatch) error) error {
+	for size := minRangesPerBatch; ; {
+		batch, hasChanges := selectBatch(getRoots(), bases, start, size)
+		if !hasChanges {
+			return nil
+		}
+		startTime := c.Scheduler.Now()
+		if err := copyBatch(batch); err != nil {
+			return err
+		}
+		elapsed := max(c.Scheduler.Since(startTime).Abs(), batchDuration/maxBatchGrowth)
+		start, size = batch.end, min(max(int(time.Duration(size)*batchDuration/elapsed), minRangesPerBatch), maxRangesPerBatch)
+	}
+}
+
 // copyAllRanges copies the intact ranges before it waits for the damaged ones.
 func (c *copier) copyAllRanges(ctx context.Context) error {
 	var damaged []rangeBatch
-	rangeCount, reportTime := len(c.base.Ranges), c.Scheduler.Now()
-	for end, batchSize := int(c.progress.CopiedRangeCount), rangesPerBatch; end < rangeCount; {
-		batch, startTime := rangeBatch{end, min(end+batchSize, rangeCount)}, c.Scheduler.Now()
-		end = batch.end
-		if err := c.copyRanges(ctx, batch); isDamage(err) {
-			damaged = append(damaged, batch)
-		} else if err != nil {
-			return err
+	rangeCount, reportTime, hasCopied := len(c.base.Ranges), c.Scheduler.Now(), false
+	getRoots := func() [][]byte { return c.lastState.ListRoots() }
+	err := c.copyInBatches(getRoots, c.base.ListRoots(), int(c.progress.CopiedRangeCount), func(batch rangeBatch) error {
+		hasCopied = true
+		err := c.copyRanges(ctx, batch)
+		if isDamage(err) {
+			damaged, err = append(damaged, batch), nil
 		}
-		if c.Scheduler.Since(startTime).Abs() < progressInterval {
-			batchSize = min(2*batchSize, maxRangesPerBatch)
-		} else {
-			batchSize = max(batchSize/2, rangesPerBatch)
+		if err == nil && len(damaged) == 0 && batch.end < rangeCount && c.Scheduler.Since(reportTime).Abs() >= progressInterval {
+			err, reportTime = c.recordProgress(ctx, batch.end), c.Scheduler.Now()
 		}
-		if len(damaged) == 0 && end < rangeCount && c.Scheduler.Since(reportTime).Abs() >= progressInterval {
-			if err := c.recordProgress(ctx, end); err != nil {
-				return err
-			}
-			reportTime = c.Scheduler.Now()
-		}
+		return err
+	})
+	if err != nil || !hasCopied {
+		return err
 	}
 	for _, batch := range damaged {
 		if err := c.retryUntilRepaired(ctx, func() error { return c.copyRanges(ctx, batch) }); err != nil {
 			return err
 		}
-	}
-	if int(c.progress.CopiedRangeCount) == rangeCount {
-		return nil
 	}
 	return c.recordProgress(ctx, rangeCount)
 }
@@ -202,7 +239,7 @@ func (c *copier) readState(ctx context.Context) (*cluster.State, error) {
 }
 
 func (c *copier) acceptState(state *cluster.State) error {
-	if err := lineage.CheckDescent(state, cmp.Or(c.lastState, state)); err != nil {
+	if err := lineage.CheckDescent(state, c.lastState); err != nil {
 		return refusal{err}
 	}
 	c.lastState = state
@@ -225,32 +262,22 @@ func (c *copier) recordProgress(ctx context.Context, copiedRangeCount int) error
 func (c *copier) copyRanges(ctx context.Context, batch rangeBatch) error {
 	hold := c.Pins.NewHold(c.journal)
 	defer hold.Release()
-	roots, err := c.pinRoots(ctx, hold, batch.start, batch.end)
+	var err error
+	hold.PinRecords(func() []*cluster.Range {
+		if _, err = c.readState(ctx); err != nil {
+			return nil
+		}
+		return slices.DeleteFunc(slices.Clone(c.lastState.Ranges[batch.start:batch.end]), func(record *cluster.Range) bool {
+			return treewalk.HasSameBlobs(record.Root, c.base.Ranges[record.Index].Root)
+		})
+	})
 	if err == nil {
-		err = c.copyTrees(ctx, roots, c.base.ListRoots()[batch.start:batch.end])
+		err = c.copyTrees(ctx, c.lastState.ListRoots()[batch.start:batch.end], c.base.ListRoots()[batch.start:batch.end])
 	}
 	if err != nil {
 		return fmt.Errorf("copy ranges %d to %d: %w", batch.start, batch.end-1, err)
 	}
 	return nil
-}
-
-// pinRoots returns a current root of each range. A root that is still current after its pin is one that every later collection either reaches or finds pinned.
-func (c *copier) pinRoots(ctx context.Context, hold *gc.Hold, start, end int) ([][]byte, error) {
-	roots, isSafe := make([][]byte, end-start), make([]bool, end-start)
-	for slices.Contains(isSafe, false) {
-		state, err := c.readState(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for index, record := range state.Ranges[start:end] {
-			if isSafe[index] = isSafe[index] || bytes.Equal(record.Root, roots[index]); !isSafe[index] {
-				hold.PinRecord(record)
-				roots[index] = record.Root
-			}
-		}
-	}
-	return roots, nil
 }
 
 // copyTrees copies what roots need beyond bases, which the destination has. With an error for damage, it has copied all else.
@@ -259,13 +286,12 @@ func (c *copier) pinRoots(ctx context.Context, hold *gc.Hold, start, end int) ([
 // missing both before and after a check of the sources.
 func (c *copier) copyTrees(ctx context.Context, roots, bases [][]byte) error {
 	for attempt := 1; ; attempt++ {
-		source := &observedStore{Store: c.Stores}
-		minSizeByName, damage := c.listObjects(ctx, source, roots, bases)
-		if damage != nil && !isDamage(damage) {
-			return damage
+		found, err := c.findDifference(ctx, roots, bases)
+		if err != nil {
+			return err
 		}
-		hasOmissions, err := c.copyObjects(ctx, minSizeByName)
-		if err := cmp.Or(err, damage); err != nil || attempt == 2 || (!hasOmissions && !source.hasMissed.Load()) {
+		hasOmissions, err := c.copyObjects(ctx, found.minSizeByName)
+		if err := cmp.Or(err, found.damage); err != nil || attempt == 2 || (!hasOmissions && !found.hasMissed) {
 			return err
 		}
 		if err := c.Stores.RequireCurrent(ctx, c.lastState); err != nil {
@@ -274,49 +300,46 @@ func (c *copier) copyTrees(ctx context.Context, roots, bases [][]byte) error {
 	}
 }
 
-// observedStore notices the missing objects that a walk passes over.
-type observedStore struct {
-	objectstore.Store
-	hasMissed atomic.Bool
-}
-
-func (s *observedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	data, err := s.Store.ReadAt(ctx, name, offset, length)
-	if objectstore.IsAnswer(err) {
-		s.hasMissed.Store(true)
-	}
-	return data, err
-}
-
-// listObjects returns the sizes that the objects of copyTrees must have, also with an error for damage. It reads nothing for an unchanged range.
-func (c *copier) listObjects(ctx context.Context, source objectstore.Store, roots, bases [][]byte) (minSizeByName map[string]int64, damage error) {
+// findDifference reads nothing for an unchanged range.
+func (c *copier) findDifference(ctx context.Context, roots, bases [][]byte) (difference, error) {
 	var changedRoots, changedBases [][]byte
 	for index, root := range roots {
-		if !bytes.Equal(root, bases[index]) {
+		if !treewalk.HasSameBlobs(root, bases[index]) {
 			changedRoots, changedBases = append(changedRoots, root), append(changedBases, bases[index])
 		}
 	}
-	minSizeByName = map[string]int64{}
-	walkCount := (len(changedRoots) + rangesPerBatch - 1) / rangesPerBatch
+	total := difference{minSizeByName: map[string]int64{}}
+	walkCount := (len(changedRoots) + rangesPerWalk - 1) / rangesPerWalk
 	err := c.Scheduler.ForEach(ctx, walkCount, maxConcurrentWalks, func(ctx context.Context, index int) error {
-		start, end, trees := index*rangesPerBatch, min((index+1)*rangesPerBatch, len(changedRoots)), c.NewTreeStore(source)
-		unshared, treeError := trees.ListUnsharedObjects(ctx, changedRoots[start:end], changedBases[start:end], c.destination)
-		if treeError != nil && !isDamage(treeError) {
-			return treeError
-		}
-		pending, err := trees.ListPendingObjects(ctx, changedRoots[start:end])
-		if err != nil && !isDamage(err) {
-			return err
-		}
+		start, end := index*rangesPerWalk, min((index+1)*rangesPerWalk, len(changedRoots))
+		found, err := c.walkOnAnyNode(ctx, changedRoots[start:end], changedBases[start:end])
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		damage = cmp.Or(damage, treeError, err)
-		for _, name := range slices.AppendSeq(unshared.ListAll(), maps.Keys(pending)) {
-			minSizeByName[name] = max(minSizeByName[name], unshared.MinSizes[name], pending[name])
+		total.damage, total.hasMissed = cmp.Or(total.damage, found.damage), total.hasMissed || found.hasMissed
+		for name, minSize := range found.minSizeByName {
+			total.minSizeByName[name] = max(total.minSizeByName[name], minSize)
 		}
-		return nil
+		return err
 	})
-	return minSizeByName, cmp.Or(err, damage)
+	return total, err
+}
+
+func (c *copier) walkOnAnyNode(ctx context.Context, roots, bases [][]byte) (found difference, _ error) {
+	err := c.walkers.runShare(ctx, func(ctx context.Context, node peer.Node, share *pb.JoinShare) (bool, error) {
+		response, err := node.CompareRoots(ctx, &pb.CompareRootsRequest{Share: share, Roots: roots, Bases: bases})
+		if err != nil || len(response.Objects) != len(response.MinSizes) {
+			return false, err
+		}
+		found.minSizeByName = map[string]int64{}
+		for index, name := range response.Objects {
+			found.minSizeByName[name] = response.MinSizes[index]
+		}
+		return response.IsComplete, nil
+	}, func() (err error) {
+		found, err = c.walkDifference(ctx, c.destination, roots, bases)
+		return err
+	})
+	return found, err
 }
 
 func (c *copier) copySnapshots(ctx context.Context) error {
@@ -364,12 +387,13 @@ func (c *copier) copySnapshotObjects(ctx context.Context, record *cluster.Snapsh
 		return err
 	}
 	roots, err := snapshot.ReadManifest(ctx, c.destination, record.ID)
+	if err != nil {
+		return err
+	}
 	if record.IsPartial { // A copy shares nothing.
 		liveRoots = make([][]byte, len(roots))
 	}
-	for start := 0; start < len(roots) && err == nil; start += rangesPerBatch {
-		end := min(start+rangesPerBatch, len(roots))
-		err = c.copyTrees(ctx, roots[start:end], liveRoots[start:end])
-	}
-	return err
+	return c.copyInBatches(func() [][]byte { return roots }, liveRoots, 0, func(batch rangeBatch) error {
+		return c.copyTrees(ctx, roots[batch.start:batch.end], liveRoots[batch.start:batch.end])
+	})
 }

@@ -77,9 +77,11 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 	var joinTime, reasonTime time.Time
 	var joinDelay time.Duration
 	var lastError string
-	for s.Scheduler.Sleep(ctx, joinInterval) {
+	getStore := func() (cluster.Store, bool) { return s.Stores.GetList(s.ConfigStore.Snapshot()).FindStore(member.Name) }
+	for ctx.Err() == nil {
 		var err error
-		switch store, isListed := s.Stores.GetList(s.ConfigStore.Snapshot()).FindStore(member.Name); {
+		store, isListed := getStore()
+		switch {
 		case !isListed:
 			err = s.addStore(ctx, member)
 		case store.State == cluster.StoreJoining:
@@ -105,6 +107,9 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 			slog.Warn("an object store cannot join; retrying", "store", member.Name, "error", err)
 		}
 		lastError = fmt.Sprint(err)
+		if next, _ := getStore(); err != nil || next.State == store.State {
+			s.Scheduler.Sleep(ctx, joinInterval)
+		}
 	}
 }
 
@@ -143,10 +148,7 @@ func (s *Service) beginJoin(ctx context.Context, absent cluster.Store, member *s
 	}); err != nil {
 		return err
 	}
-	if _, err := s.readAncestor(ctx, member); err != nil {
-		return err
-	}
-	if err := s.requireCurrentSources(ctx); err != nil {
+	if _, _, err := s.readAncestor(ctx, member); err != nil {
 		return err
 	}
 	if err := s.requireSameStore(ctx, member); err != nil {
@@ -165,18 +167,28 @@ func (s *Service) requireCurrentSources(ctx context.Context) error {
 	return s.Stores.RequireCurrent(ctx, state)
 }
 
-// readAncestor returns the head of member, or nil if it has none that is readable and attached to its chain. It refuses a head that the cluster's state does not descend from.
-func (s *Service) readAncestor(ctx context.Context, member *storeset.Member) (*cluster.State, error) {
+// readAncestor returns a current state, with which the synchronized stores are current, and the result of selectAncestor.
+func (s *Service) readAncestor(ctx context.Context, member *storeset.Member) (state, head *cluster.State, _ error) {
+	listContext, cancel := s.Scheduler.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	entries, err := checkpoint.List(listContext, member)
+	if err == nil {
+		state, err = s.ConfigStore.ReadState(ctx)
+	}
+	if err == nil {
+		err = s.Stores.RequireCurrent(ctx, state)
+	}
+	if err == nil {
+		head, err = s.selectAncestor(ctx, member, entries, state)
+	}
+	return state, head, err
+}
+
+// selectAncestor returns the head among the entries of member, or nil if it has none that is readable and attached to its chain.
+// It refuses a head that state does not descend from.
+func (s *Service) selectAncestor(ctx context.Context, member *storeset.Member, entries []checkpoint.Entry, state *cluster.State) (*cluster.State, error) {
 	ctx, cancel := s.Scheduler.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	entries, err := checkpoint.List(ctx, member)
-	if err != nil {
-		return nil, err
-	}
-	state, err := s.ConfigStore.ReadState(ctx)
-	if err != nil {
-		return nil, err
-	}
 	for _, entry := range entries {
 		if entry.Version.ClusterID != state.ClusterID || entry.Version.Generation > state.Generation {
 			return nil, refusal{fmt.Errorf("its object %q belongs to another cluster or to a later restore; check the URL", entry.Name)}
@@ -261,14 +273,14 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err := s.requireSameStore(ctx, member); err != nil {
 		return err
 	}
-	if err := s.requireCurrentSources(ctx); err != nil {
-		return err
+	state, base, err := s.readAncestor(ctx, member)
+	if base != nil {
+		base, err = selectBase(ctx, member, base)
 	}
-	base, err := s.readBase(ctx, member)
 	if err != nil {
 		return err
 	}
-	copied := s.newCopier(journal, joining, base)
+	copied := s.newCopier(journal, joining, state, base)
 	if err := copied.beginMembership(ctx, base != nil); err != nil {
 		return err
 	}
@@ -276,7 +288,7 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err := copied.copyAll(ctx); err != nil {
 		return err
 	}
-	state, err := s.ConfigStore.ReadMarkedState(ctx)
+	state, err = s.ConfigStore.ReadMarkedState(ctx)
 	if err == nil {
 		err = copied.acceptState(state)
 	}
@@ -286,12 +298,8 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	return s.admitStore(ctx, state, joining, copied.continuity)
 }
 
-// readBase returns a state whose objects member has, or nil. An emptied store, and a copy at a new location, can have a head without its objects.
-func (s *Service) readBase(ctx context.Context, member *storeset.Member) (*cluster.State, error) {
-	head, err := s.readAncestor(ctx, member)
-	if head == nil {
-		return nil, err
-	}
+// selectBase returns head if member has its objects, or nil. An emptied store, and a copy at a new location, can have a head without its objects.
+func selectBase(ctx context.Context, member *storeset.Member, head *cluster.State) (*cluster.State, error) {
 	store, _ := head.Stores.FindStore(member.Name) // The first store has the join number 0.
 	isIntact, err := member.HasMembership(ctx, head, store.JoinNumber)
 	if isIntact && member.LocationDigest != "" {

@@ -256,7 +256,7 @@ func TestJoinRefusesAHeadOfUnknownLineageWithoutACommonChain(t *testing.T) {
 					state.Stores.Stores = []cluster.Store{{Name: "source", JoinNumber: 2}, state.Stores.Stores[1]}
 				}
 			})
-			_, err := f.readAncestor(t.Context(), f.Stores.FindMember("target"))
+			_, _, err := f.readAncestor(t.Context(), f.Stores.FindMember("target"))
 			if hasCommonChain {
 				require.NoError(t, err)
 			} else {

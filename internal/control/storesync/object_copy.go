@@ -13,8 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeset"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -23,9 +25,9 @@ import (
 )
 
 const (
-	// maxConcurrentCopies bounds the memory, because an object has up to 24 MiB.
-	maxConcurrentCopies   = 8
-	maxConcurrentRequests = 32
+	// maxConcurrentCopies applies to all nodes together. maxConcurrentObjects adds those that are being looked up, or that wait for the rate.
+	maxConcurrentCopies  = 64
+	maxConcurrentObjects = 2 * maxConcurrentCopies
 	// requestCostBytes is what an object counts toward the rate, in addition to the bytes that are copied.
 	requestCostBytes = 64 << 10
 	// maxRememberedObjects bounds the names that later ranges need not look up again.
@@ -49,6 +51,15 @@ func (s joiningStore) ReadAt(ctx context.Context, name string, offset int64, len
 	return data, err
 }
 
+// Put does not make the store leave if it fails. Its join would then begin again, although no flush has failed.
+func (s joiningStore) Put(ctx context.Context, name string, data []byte) error {
+	err := s.PutCopy(ctx, name, data)
+	if err == nil {
+		copiedBytes.WithLabelValues(s.Name).Add(float64(len(data)))
+	}
+	return err
+}
+
 // copyObjects copies those of the named objects of trees that the destination lacks as a whole. It returns an error
 // for damage if one stays below its size, and hasOmissions if one stays incomplete at all.
 func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64) (hasOmissions bool, damage error) {
@@ -56,7 +67,7 @@ func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64
 		clear(c.isComplete)
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(minSizeByName)), func(name string) bool { return c.isComplete[name] })
-	err := c.Scheduler.ForEach(ctx, len(names), maxConcurrentRequests, func(ctx context.Context, index int) error {
+	err := c.Scheduler.ForEach(ctx, len(names), maxConcurrentObjects, func(ctx context.Context, index int) error {
 		name := names[index]
 		if err := c.waitForRate(ctx, requestCostBytes); err != nil {
 			return err
@@ -64,7 +75,7 @@ func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64
 		var size int64
 		isComplete, err := c.trees.HasCompleteCopy(ctx, name, c.destination)
 		if err == nil && !isComplete {
-			size, isComplete, err = c.copyTreeObject(ctx, name)
+			size, isComplete, err = c.copyOnAnyNode(ctx, name, minSizeByName[name])
 		}
 		if err != nil {
 			return err
@@ -80,31 +91,49 @@ func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64
 	return hasOmissions, cmp.Or(err, damage)
 }
 
+// copyOnAnyNode is copyTreeObject. It waits for the rate to permit minSize bytes before the copy, and the rest after it.
+func (c *copier) copyOnAnyNode(ctx context.Context, name string, minSize int64) (size int64, isIntact bool, _ error) {
+	if err := c.waitForRate(ctx, minSize); err != nil {
+		return 0, false, err
+	}
+	var isCopied bool
+	err := c.copiers.runShare(ctx, func(ctx context.Context, node peer.Node, share *pb.JoinShare) (bool, error) {
+		response, err := node.CopyObject(ctx, &pb.CopyObjectRequest{Share: share, Object: name})
+		size = response.GetCopiedBytes()
+		isIntact, isCopied = size > 0, size > 0
+		return isCopied, err
+	}, func() (err error) {
+		size, isIntact, isCopied, err = c.copyTreeObject(ctx, name)
+		return err
+	})
+	if err != nil || !isCopied {
+		return size, false, err
+	}
+	c.countCopy(size)
+	if err := c.continuity.recordCopy(ctx, name); err != nil {
+		return 0, false, err
+	}
+	return size, isIntact, c.waitForRate(ctx, max(size-minSize, 0))
+}
+
 // copyTreeObject returns the size of the longest copy that it has found, and whether that is intact.
 // A damaged one replaces only a shorter one, because the destination can have the blobs that it lacks.
-func (c *copier) copyTreeObject(ctx context.Context, name string) (size int64, isIntact bool, _ error) {
-	if !c.copying.AcquireUnlessDone(ctx) {
-		return 0, false, ctx.Err()
-	}
-	defer c.copying.Release()
+func (c *copier) copyTreeObject(ctx context.Context, name string) (size int64, isIntact, isCopied bool, _ error) {
 	data, err := c.trees.ReadObject(ctx, name)
 	if err != nil && !isDamage(err) {
-		return 0, false, err
+		return 0, false, false, err
 	}
 	if isIntact = treeformat.IsIntactObject(data); !isIntact {
 		slog.Warn("no object store has an intact copy of an object; run phasordb verify", "object", name)
 		existing, err := objectstore.ReadWhole(ctx, c.destination, name)
 		if err != nil && !objectstore.IsAnswer(err) {
-			return 0, false, err
+			return 0, false, false, err
 		}
 		if len(existing) >= len(data) {
-			return int64(len(existing)), false, nil
+			return int64(len(existing)), false, false, nil
 		}
 	}
-	if err := c.putObject(ctx, name, data); err != nil {
-		return 0, false, err
-	}
-	return int64(len(data)), isIntact, c.continuity.recordCopy(ctx, name)
+	return int64(len(data)), isIntact, true, c.destination.Put(ctx, name, data)
 }
 
 // replaceDamagedObjects reads each object of a tree that the destination has, such as those from an interrupted copy with another tool.
@@ -113,7 +142,7 @@ func (c *copier) replaceDamagedObjects(ctx context.Context) error {
 	var batch []objectstore.ObjectInfo
 	checkBatch := func() error {
 		defer func() { batch = nil }()
-		return c.Scheduler.ForEach(ctx, len(batch), maxConcurrentCopies, func(ctx context.Context, index int) error {
+		return c.Scheduler.ForEach(ctx, len(batch), maxLocalShares, func(ctx context.Context, index int) error {
 			return c.replaceIfDamaged(ctx, batch[index])
 		})
 	}
@@ -132,14 +161,14 @@ func (c *copier) replaceDamagedObjects(ctx context.Context) error {
 }
 
 func (c *copier) replaceIfDamaged(ctx context.Context, info objectstore.ObjectInfo) error {
-	if err := c.waitForRate(ctx, requestCostBytes+int(info.Size)); err != nil {
+	if err := c.waitForRate(ctx, requestCostBytes+info.Size); err != nil {
 		return err
 	}
 	data, err := objectstore.ReadListed(ctx, c.destination, info)
 	if treeformat.IsIntactObject(data) || (err != nil && !objectstore.IsAnswer(err)) {
 		return err
 	}
-	if _, isIntact, err := c.copyTreeObject(ctx, info.Name); isIntact || err != nil {
+	if _, isIntact, err := c.copyOnAnyNode(ctx, info.Name, 0); isIntact || err != nil {
 		return err
 	}
 	return c.requireCurrentSources(ctx) // It is garbage, or damaged in all stores.
@@ -179,7 +208,7 @@ func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 		size, isPresent := sizeByName[info.Name]
 		return (isPresent && size >= info.Size) || strings.Contains(info.Name, vfs.TemporarySuffix)
 	})
-	return c.Scheduler.ForEach(ctx, len(infos), maxConcurrentCopies, func(ctx context.Context, index int) error {
+	return c.Scheduler.ForEach(ctx, len(infos), maxLocalShares, func(ctx context.Context, index int) error {
 		data, err := objectstore.ReadListed(ctx, c.Stores, infos[index])
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return nil // It was deleted since the listing, or the other listing of copyAll has it.
@@ -191,21 +220,27 @@ func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 }
 
 func (c *copier) putObject(ctx context.Context, name string, data []byte) error {
-	if err := c.waitForRate(ctx, len(data)); err != nil {
+	if err := c.waitForRate(ctx, int64(len(data))); err != nil {
 		return err
 	}
 	if err := c.destination.Put(ctx, name, data); err != nil {
 		return err
 	}
-	copiedBytes.WithLabelValues(c.destination.Name).Add(float64(len(data)))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.progress.CopiedBytes += uint64(len(data))
+	c.countCopy(int64(len(data)))
 	return nil
 }
 
+func (c *copier) countCopy(byteCount int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.progress.CopiedBytes += uint64(byteCount)
+}
+
 // waitForRate returns once byteCount more bytes keep the copy within CopyBytesPerSecond.
-func (c *copier) waitForRate(ctx context.Context, byteCount int) error {
+func (c *copier) waitForRate(ctx context.Context, byteCount int64) error {
+	if byteCount == 0 {
+		return nil
+	}
 	c.mutex.Lock()
 	now := c.Scheduler.Now()
 	delay := max(c.nextTime.Sub(now), 0) + time.Duration(float64(byteCount)/float64(c.CopyBytesPerSecond)*float64(time.Second))

@@ -230,10 +230,20 @@ type answer struct {
 	err      error
 }
 
+// limitCall returns the context of a call to the node of journal. It also ends at the seal of that journal.
+func (s *Service) limitCall(ctx context.Context, journal *cluster.Journal, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, timeout)
+	s.Scheduler.Go(func() {
+		defer cancel()
+		_, _ = s.ConfigStore.WaitUntil(ctx, func(state *cluster.State) bool { return !state.IsOpen(journal.ID) })
+	})
+	return ctx, cancel
+}
+
 // askNodes sends request to the node of each of journals.
 func (s *Service) askNodes(ctx context.Context, journals []*cluster.Journal, request *pb.CheckStoreRequest) task.Calls[answer] {
 	return task.StartCalls(s.Scheduler, len(journals), func(index int) answer {
-		ctx, cancel := s.Scheduler.WithTimeout(ctx, callTimeout)
+		ctx, cancel := s.limitCall(ctx, journals[index], callTimeout)
 		defer cancel()
 		response, err := s.Network.Node(journals[index].Address).CheckStore(ctx, request)
 		return answer{journals[index].Node, response, transport.FromRPCError(err)}

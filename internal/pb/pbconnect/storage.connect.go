@@ -52,6 +52,12 @@ const (
 	// StorageServiceCheckStoreProcedure is the fully-qualified name of the StorageService's CheckStore
 	// RPC.
 	StorageServiceCheckStoreProcedure = "/phasordb.v1.StorageService/CheckStore"
+	// StorageServiceCompareRootsProcedure is the fully-qualified name of the StorageService's
+	// CompareRoots RPC.
+	StorageServiceCompareRootsProcedure = "/phasordb.v1.StorageService/CompareRoots"
+	// StorageServiceCopyObjectProcedure is the fully-qualified name of the StorageService's CopyObject
+	// RPC.
+	StorageServiceCopyObjectProcedure = "/phasordb.v1.StorageService/CopyObject"
 	// StorageServiceSetRetentionProcedure is the fully-qualified name of the StorageService's
 	// SetRetention RPC.
 	StorageServiceSetRetentionProcedure = "/phasordb.v1.StorageService/SetRetention"
@@ -103,6 +109,9 @@ type StorageServiceClient interface {
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// CheckStore tests the node's access to one of several object stores.
 	CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error)
+	// CompareRoots and CopyObject are shares of the join of an object store. The caller pins the roots, and repeats a share that is not complete.
+	CompareRoots(context.Context, *pb.CompareRootsRequest) (*pb.CompareRootsResponse, error)
+	CopyObject(context.Context, *pb.CopyObjectRequest) (*pb.CopyObjectResponse, error)
 	// SetRetention sets the retention rule of the empty prefix, or removes all rules.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// ChangeRetentionRule sets or removes the rule of one prefix.
@@ -178,6 +187,18 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+StorageServiceCheckStoreProcedure,
 			connect.WithSchema(storageServiceMethods.ByName("CheckStore")),
+			connect.WithClientOptions(opts...),
+		),
+		compareRoots: connect.NewClient[pb.CompareRootsRequest, pb.CompareRootsResponse](
+			httpClient,
+			baseURL+StorageServiceCompareRootsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CompareRoots")),
+			connect.WithClientOptions(opts...),
+		),
+		copyObject: connect.NewClient[pb.CopyObjectRequest, pb.CopyObjectResponse](
+			httpClient,
+			baseURL+StorageServiceCopyObjectProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CopyObject")),
 			connect.WithClientOptions(opts...),
 		),
 		setRetention: connect.NewClient[pb.SetRetentionRequest, pb.SetRetentionResponse](
@@ -258,6 +279,8 @@ type storageServiceClient struct {
 	measureStore        *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
 	findProbe           *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
 	checkStore          *connect.Client[pb.CheckStoreRequest, pb.CheckStoreResponse]
+	compareRoots        *connect.Client[pb.CompareRootsRequest, pb.CompareRootsResponse]
+	copyObject          *connect.Client[pb.CopyObjectRequest, pb.CopyObjectResponse]
 	setRetention        *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
 	changeRetentionRule *connect.Client[pb.ChangeRetentionRuleRequest, pb.ChangeRetentionRuleResponse]
 	previewRetention    *connect.Client[pb.PreviewRetentionRequest, pb.PreviewRetentionResponse]
@@ -328,6 +351,24 @@ func (c *storageServiceClient) FindProbe(ctx context.Context, req *pb.FindProbeR
 // CheckStore calls phasordb.v1.StorageService.CheckStore.
 func (c *storageServiceClient) CheckStore(ctx context.Context, req *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
 	response, err := c.checkStore.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CompareRoots calls phasordb.v1.StorageService.CompareRoots.
+func (c *storageServiceClient) CompareRoots(ctx context.Context, req *pb.CompareRootsRequest) (*pb.CompareRootsResponse, error) {
+	response, err := c.compareRoots.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyObject calls phasordb.v1.StorageService.CopyObject.
+func (c *storageServiceClient) CopyObject(ctx context.Context, req *pb.CopyObjectRequest) (*pb.CopyObjectResponse, error) {
+	response, err := c.copyObject.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -449,6 +490,9 @@ type StorageServiceHandler interface {
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// CheckStore tests the node's access to one of several object stores.
 	CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error)
+	// CompareRoots and CopyObject are shares of the join of an object store. The caller pins the roots, and repeats a share that is not complete.
+	CompareRoots(context.Context, *pb.CompareRootsRequest) (*pb.CompareRootsResponse, error)
+	CopyObject(context.Context, *pb.CopyObjectRequest) (*pb.CopyObjectResponse, error)
 	// SetRetention sets the retention rule of the empty prefix, or removes all rules.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// ChangeRetentionRule sets or removes the rule of one prefix.
@@ -520,6 +564,18 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		StorageServiceCheckStoreProcedure,
 		svc.CheckStore,
 		connect.WithSchema(storageServiceMethods.ByName("CheckStore")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceCompareRootsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCompareRootsProcedure,
+		svc.CompareRoots,
+		connect.WithSchema(storageServiceMethods.ByName("CompareRoots")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceCopyObjectHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCopyObjectProcedure,
+		svc.CopyObject,
+		connect.WithSchema(storageServiceMethods.ByName("CopyObject")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storageServiceSetRetentionHandler := connect.NewUnaryHandlerSimple(
@@ -604,6 +660,10 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceFindProbeHandler.ServeHTTP(w, r)
 		case StorageServiceCheckStoreProcedure:
 			storageServiceCheckStoreHandler.ServeHTTP(w, r)
+		case StorageServiceCompareRootsProcedure:
+			storageServiceCompareRootsHandler.ServeHTTP(w, r)
+		case StorageServiceCopyObjectProcedure:
+			storageServiceCopyObjectHandler.ServeHTTP(w, r)
 		case StorageServiceSetRetentionProcedure:
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
 		case StorageServiceChangeRetentionRuleProcedure:
@@ -661,6 +721,14 @@ func (UnimplementedStorageServiceHandler) FindProbe(context.Context, *pb.FindPro
 
 func (UnimplementedStorageServiceHandler) CheckStore(context.Context, *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CheckStore is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) CompareRoots(context.Context, *pb.CompareRootsRequest) (*pb.CompareRootsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CompareRoots is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) CopyObject(context.Context, *pb.CopyObjectRequest) (*pb.CopyObjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CopyObject is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {

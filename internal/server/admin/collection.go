@@ -17,6 +17,9 @@ func (s *Service) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.
 	_, err := s.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
 		return state.Revision >= request.Revision
 	})
+	if err == nil {
+		err = s.pins.WaitForRecords(ctx, s.scheduler)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,30 @@ func (n *Node) CheckStore(ctx context.Context, request *pb.CheckStoreRequest) (*
 	return n.storeSync.CheckStore(ctx, request)
 }
 
+// CompareRoots implements peer.Node.
+func (n *Node) CompareRoots(ctx context.Context, request *pb.CompareRootsRequest) (*pb.CompareRootsResponse, error) {
+	if err := n.requireConfirmedWriter(request.Share); err != nil {
+		return nil, err
+	}
+	return n.storeSync.CompareRoots(ctx, request)
+}
+
+// CopyObject implements peer.Node.
+func (n *Node) CopyObject(ctx context.Context, request *pb.CopyObjectRequest) (*pb.CopyObjectResponse, error) {
+	if err := n.requireConfirmedWriter(request.Share); err != nil {
+		return nil, err
+	}
+	return n.storeSync.CopyObject(ctx, request)
+}
+
+func (n *Node) requireConfirmedWriter(share *pb.JoinShare) error {
+	inc, err := n.getWriterOf(cluster.JournalID(share.GetJournal()))
+	if err == nil && !task.TryReceive(inc.storeGate.Confirmed()) {
+		return storeidentity.ErrUnconfirmed
+	}
+	return err
+}
+
 // runStoreTasks repairs objects, and on the oldest node readmits stores, once inc has confirmed its stores.
 func (n *Node) runStoreTasks(inc *incarnation) {
 	n.scheduler.Go(inc.limitFlushRetention)

@@ -174,6 +174,14 @@ func (r remoteServer) CheckStore(ctx context.Context, request *pb.CheckStoreRequ
 	return callNode(ctx, r, peer.Node.CheckStore, request)
 }
 
+func (r remoteServer) CompareRoots(ctx context.Context, request *pb.CompareRootsRequest) (*pb.CompareRootsResponse, error) {
+	return callNode(ctx, r, peer.Node.CompareRoots, request)
+}
+
+func (r remoteServer) CopyObject(ctx context.Context, request *pb.CopyObjectRequest) (*pb.CopyObjectResponse, error) {
+	return callNode(ctx, r, peer.Node.CopyObject, request)
+}
+
 func (r remoteServer) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
 	return callNode(ctx, r, peer.Node.FindProbe, request)
 }

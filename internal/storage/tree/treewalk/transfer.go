@@ -30,6 +30,22 @@ type UnsharedObjects struct {
 // ListAll returns a new slice.
 func (u UnsharedObjects) ListAll() []string { return slices.Concat(u.Trees, u.UndoLogs) }
 
+// HasSameBlobs reports, without a read, that root locates exactly the blobs that base does. A flush without mutations changes only its position.
+func HasSameBlobs(root, base []byte) bool {
+	if bytes.Equal(root, base) {
+		return true
+	}
+	var blobs [2][6]treeformat.Pointer
+	for index, encoded := range [][]byte{root, base} {
+		parsed, err := treeformat.ParseRoot(encoded)
+		if err != nil {
+			return false
+		}
+		blobs[index] = [...]treeformat.Pointer{parsed.Catalog, parsed.CatalogCopy, parsed.Metadata, parsed.UndoLog.Directory, parsed.Deferred, parsed.Marks}
+	}
+	return blobs[0] == blobs[1]
+}
+
 // ListUnsharedObjects returns the objects in which roots[i] reaches a blob that bases[i] does not. It reads the bases from baseObjects.
 // With an error for damage, it returns the objects of the other ranges too.
 func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (UnsharedObjects, error) {
