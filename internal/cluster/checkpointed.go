@@ -39,7 +39,9 @@ const maxWaitingStates = 8
 // chain of checkpoints. Before format version 5, that is the newest state. It stays the same during StoreList.RetainsFlushes. The zero value is ready for use.
 type ReleaseTracker struct {
 	latest, released *State
-	// waiting has later states than released, in ascending order of their flushes.
+	// checkpointed replaces released once the retention ends, which then needs no further checkpoint.
+	checkpointed *State
+	// waiting has later states than checkpointed, in ascending order of their flushes.
 	waiting []waitingState
 }
 
@@ -50,12 +52,12 @@ type waitingState struct {
 
 // Advance takes the complete states of one history in ascending order. It returns nil until a state permits a deletion.
 func (t *ReleaseTracker) Advance(state *State) (released *State) {
-	if state == t.latest || state.Stores.RetainsFlushes {
+	if state == t.latest {
 		return t.released
 	}
 	t.latest = state
 	if !state.Permits(FormatVersion5) {
-		t.released = state
+		t.released, t.checkpointed = state, state
 		return state
 	}
 	next := waitingState{state, state.GetLastFlushRevision()}
@@ -64,8 +66,11 @@ func (t *ReleaseTracker) Advance(state *State) (released *State) {
 	}
 	t.waiting = append(t.waiting, next)
 	for len(t.waiting) > 0 && t.waiting[0].flushRevision <= state.Checkpointed.Revision {
-		t.released = t.waiting[0].state
+		t.checkpointed = t.waiting[0].state
 		t.waiting = slices.Delete(t.waiting, 0, 1)
+	}
+	if !state.Stores.RetainsFlushes {
+		t.released = t.checkpointed
 	}
 	return t.released
 }

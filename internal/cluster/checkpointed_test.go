@@ -66,3 +66,11 @@ func TestNoFlushIsReleasedWhileOnlyOneOfSeveralStoresIsSelfSufficient(t *testing
 		require.Same(t, state, tracker.Advance(state), name)
 	}
 }
+
+func TestEndOfTheRetentionReleasesFlushesWithoutAFurtherCheckpoint(t *testing.T) {
+	var tracker ReleaseTracker
+	retaining := newFlushedState(10, 10)
+	retaining.Stores.RetainsFlushes = true
+	require.Nil(t, tracker.Advance(retaining))
+	require.Same(t, retaining, tracker.Advance(newFlushedState(20, 10)))
+}

@@ -313,6 +313,10 @@ func (m storesModel) expandJoin(s storesState) {
 			next.etcd = s.etcd.add('C')
 		}
 		m.emit("the first checkpoint after the join is saved and recorded", next)
+		if next = s; view.synchronizedMask == 3 && next.appendToChain(store, s.etcd) {
+			next.join, next.etcd = storeJoin{}, s.etcd.add('C')
+			m.emit("the first checkpoint after the join omits the other store, which fails", next)
+		}
 	}
 }
 

@@ -35,10 +35,11 @@ type siteStore struct {
 	// objects bypasses the proxy.
 	objects objectstore.Store
 	// isSilent makes the proxy leave each new request unanswered.
-	isSilent atomic.Bool
+	isSilent     atomic.Bool
+	requestCount atomic.Int64
 }
 
-func startSiteStore(t *testing.T, storeURL string) *siteStore {
+func startSiteStore(t testing.TB, storeURL string) *siteStore {
 	parsed, err := url.Parse(storeURL)
 	require.NoError(t, err)
 	endpoint, err := url.Parse(parsed.Query().Get("endpoint"))
@@ -46,7 +47,7 @@ func startSiteStore(t *testing.T, storeURL string) *siteStore {
 	store, proxy := new(siteStore), httputil.NewSingleHostReverseProxy(endpoint)
 	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !store.isSilent.Load() {
+		if store.requestCount.Add(1); !store.isSilent.Load() {
 			proxy.ServeHTTP(writer, request)
 			return
 		}

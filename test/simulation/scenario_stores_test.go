@@ -261,20 +261,84 @@ func TestScenarioTwoStores(t *testing.T) {
 func TestScenarioRetainedFlushesYieldToTheJournalQuota(t *testing.T) {
 	const outage = time.Minute
 	settings := MakeDefaultSettings()
-	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Replica.QuotaBytes = true, 4, 4, 96<<10
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Replica.QuotaBytes = true, 4, 4, 40<<10
 	runScript(t, settings, func(c *Cluster) {
 		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
 		start := c.Now()
 		c.InterruptStore(c.SiteStores[1], outage, false, c.Hosts...)
-		for _, expected := range []bool{true, false} {
-			c.WaitForState(fmt.Sprint("RetainsFlushes is ", expected), func(state *cluster.State) bool { return state.Stores.RetainsFlushes == expected })
-		}
+		waitForRetention(c, true)
+		waitForRetention(c, false)
 		if c.Now()-start > outage/2 {
 			c.Fail(checkReclamation, "the retention ended after %v", c.Now()-start)
 		}
 		c.Sleep(outage / 2)
 		if stall := c.GetMaxWriteLatency(start); stall > 100*time.Millisecond {
 			c.Fail("no write waits for the retention", "one took %v", stall)
+		}
+	})
+}
+
+func waitForRetention(c *Cluster, expected bool) {
+	c.WaitForState(fmt.Sprint("RetainsFlushes is ", expected), func(state *cluster.State) bool { return state.Stores.RetainsFlushes == expected })
+}
+
+// The unflushed records alone can exceed a third of the quota.
+func TestScenarioBusyGroupRetainsFlushesWhileItHasSpace(t *testing.T) {
+	const outage = 45 * time.Second
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Replica.QuotaBytes = true, 4, 4, 96<<10
+	settings.Node.FlushInterval = 20 * time.Second
+	runScript(t, settings, func(c *Cluster) {
+		getUtilization := func() float64 {
+			return float64(c.Replicas[0].getStatus().Usage.UsedBytes) / float64(settings.Replica.QuotaBytes)
+		}
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+		start := c.Now()
+		c.InterruptStore(c.SiteStores[1], outage, false, c.Hosts...)
+		waitForRetention(c, true)
+		var maxUtilization float64
+		for ; c.GetState().Stores.RetainsFlushes && c.Now() < start+outage; c.Sleep(20 * time.Millisecond) {
+			maxUtilization = max(maxUtilization, getUtilization())
+		}
+		c.Sleep(max(start+outage-c.Now(), 0))
+		if stall := c.GetMaxWriteLatency(start); maxUtilization < 0.6 || stall > 100*time.Millisecond {
+			c.Fail("the retention uses the free space, and no write waits", "it ended at %.2f of the quota, and a write took %v", maxUtilization, stall)
+		}
+	})
+}
+
+func TestScenarioRetainedFlushesYieldToWhatWaitsForARelease(t *testing.T) {
+	const outage = 40 * time.Second
+	runWithRetention := func(name string, groupCount int, script func(*Cluster)) {
+		settings := MakeDefaultSettings()
+		settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.GroupCount = true, 4, 4, groupCount
+		t.Run(name, func(t *testing.T) {
+			runScript(t, settings, func(c *Cluster) {
+				c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+				c.InterruptStore(c.SiteStores[1], outage, false, c.Hosts...)
+				waitForRetention(c, true)
+				waitForFrees(c)
+				script(c)
+				if state := c.GetState(); state.Stores.RetainsFlushes || c.getStoreState(c.SiteStores[1]) != cluster.StoreAbsent {
+					c.Fail("nothing waits for the return of the store", "%+v", state.Stores)
+				}
+			})
+		})
+	}
+	runWithRetention("a drain", 2, func(c *Cluster) {
+		group := c.GetState().ListOpenJournals()[0].Group
+		c.requireNoError(c.UpdateState(cluster.SetGroupDraining(group, true)))
+		c.WaitForState("the group is drained", func(state *cluster.State) bool { return state.IsGroupDrained(group) })
+	})
+	runWithRetention("a lost majority", 1, func(c *Cluster) {
+		for _, replica := range c.Replicas[:2] {
+			replica.Crash(0)
+			replica.EmptyDisk()
+		}
+		for _, expected := range []bool{true, false} {
+			c.WaitForState(fmt.Sprint("a disk is being rebuilt: ", expected), func(state *cluster.State) bool {
+				return slices.ContainsFunc(state.ListReplicas(), func(replica *cluster.Replica) bool { return replica.Rebuilding }) == expected
+			})
 		}
 	})
 }
@@ -325,6 +389,8 @@ func TestScenarioSiteIsLostWithItsStore(t *testing.T) {
 		c.LoseSite(0, downtime)
 		c.InterruptStore(c.SiteStores[0], downtime, true, c.Hosts...)
 		c.WaitUntilServing()
+		c.WaitForStore(c.SiteStores[0], cluster.StoreAbsent)
+		t.Logf("the store was excluded after %v", c.Now()-start)
 		waitForFrees(c)
 		if elapsed := c.Now() - start; elapsed > downtime/2 {
 			c.Fail(checkReclamation, "the first flushes were released after %v", elapsed)

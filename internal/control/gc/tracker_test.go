@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -28,6 +29,21 @@ func TestTrackerReportsTheOldestRunningFlushAndHeldRoots(t *testing.T) {
 	hold.Release()
 	if actual := tracker.GetPins(1); actual.SettledFlushes != 3 || len(actual.Roots) != 0 {
 		t.Fatalf("pins are %+v, expected two settled flushes and no root", actual)
+	}
+}
+
+func TestCollectorWaitsForTheRecordsOfARunningRead(t *testing.T) {
+	tracker := NewTracker(newQuietSimulation(t).Snapshot)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	tracker.NewHold(1).PinRecords(func() []*cluster.Range {
+		if tracker.WaitForRecords(ended, task.System) == nil {
+			t.Error("WaitForRecords has returned during the read")
+		}
+		return []*cluster.Range{{Index: 2, Root: []byte("read")}}
+	})
+	if err := tracker.WaitForRecords(t.Context(), task.System); err != nil || len(tracker.GetPins(1).Roots[2]) != 1 {
+		t.Fatalf("err=%v and pins are %+v, expected the root of the read", err, tracker.GetPins(1))
 	}
 }
 

@@ -75,14 +75,14 @@ func (c *Confirmation) listLocatedMembers() (members []*storeset.Member) {
 func (c *Confirmation) RecordLocation(ctx context.Context) (err error) {
 	for _, member := range c.listLocatedMembers() {
 		recordingContext, cancel := c.dependencies.Scheduler.WithTimeout(ctx, locationRecordingTimeout)
-		err = errors.Join(err, RecordLocation(recordingContext, c.dependencies.Locations, member, c.previousLocations))
+		err = errors.Join(err, RecordLocation(recordingContext, c.dependencies.Locations, c.dependencies.ConfigStore.Snapshot(), member, c.previousLocations))
 		cancel()
 	}
 	return err
 }
 
 // RecordLocation records that member is complete at its location, and that the cluster no longer uses previousLocations.
-func RecordLocation(ctx context.Context, locations LocationRegistry, member *storeset.Member, previousLocations []string) error {
+func RecordLocation(ctx context.Context, locations LocationRegistry, state *cluster.State, member *storeset.Member, previousLocations []string) error {
 	if member.LocationDigest == "" {
 		return nil
 	}
@@ -94,6 +94,10 @@ func RecordLocation(ctx context.Context, locations LocationRegistry, member *sto
 		return err
 	}
 	if isUsed, err := IsUsedLocation(ctx, member, member.LocationDigest); isUsed || err != nil {
+		return err
+	}
+	// Two nodes also confirm each other on an empty volume, for which the object would then vouch.
+	if err := member.CheckHead(ctx, state, 0); err != nil {
 		return err
 	}
 	if err := member.Put(ctx, storeset.LocationPrefix+member.LocationDigest, []byte{0}); err != nil || len(previousLocations) == 0 {

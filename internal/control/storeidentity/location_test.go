@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -52,6 +54,16 @@ func TestMissingRootIsAcceptedOnlyAtTheLocationThatTheClusterUses(t *testing.T) 
 	require.NoError(t, confirmStore("s3://second/data", complete))
 	require.NoError(t, confirmStore("s3://second/data", incomplete), "damage after the move")
 	require.ErrorIs(t, confirmStore("s3://first/data", incomplete), ErrWrongStore, "an interrupted move back")
+}
+
+func TestEmptyVolumeReceivesNoLocationObject(t *testing.T) {
+	c, _ := newTestCluster(t)
+	empty := memory.New()
+	member := c.makeStores(empty, "digest").ListMembers()[0]
+	require.ErrorIs(t, RecordLocation(t.Context(), memoryLocations{}, c.state, member, nil), storeset.ErrOutdated)
+	actual, err := objectstore.ListAll(t.Context(), empty, "")
+	require.NoError(t, err)
+	require.Empty(t, actual)
 }
 
 const originalStoreURL = "s3://original/data"

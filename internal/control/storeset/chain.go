@@ -59,25 +59,28 @@ func (s *Set) SaveCheckpoint(ctx context.Context, state *cluster.State) error {
 }
 
 func (s *Set) appendToSynchronized(ctx context.Context, state *cluster.State) error {
-	list := s.GetList(state)
-	for _, store := range list.Select(cluster.StoreSynchronized) {
-		err := s.Call(ctx, store, func(ctx context.Context, member *Member) error {
-			// A new link would make an emptied or reverted store look complete, and would release flushes that it lacks.
-			expected := makeExpectation(state, store, !list.MayLeave(store.Name))
-			if err := member.checkMembership(ctx, expected); err != nil {
-				return err
-			}
-			err := member.Chain.SaveIf(ctx, state, func(entries []checkpoint.Entry) error { return member.checkEntries(ctx, expected, entries) })
-			if errors.Is(err, checkpoint.ErrSuperseded) && s.OnSuperseded != nil {
-				s.OnSuperseded(err)
-			}
-			return err
-		})
-		if err != nil {
+	for _, store := range s.GetList(state).Select(cluster.StoreSynchronized) {
+		if err := s.AppendCheckpoint(ctx, state, store); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// AppendCheckpoint is the part of SaveCheckpoint for one store that is synchronized in state. Alone, it permits no deletion.
+func (s *Set) AppendCheckpoint(ctx context.Context, state *cluster.State, store cluster.Store) error {
+	return s.Call(ctx, store, func(ctx context.Context, member *Member) error {
+		// A new link would make an emptied or reverted store look complete, and would release flushes that it lacks.
+		expected := makeExpectation(state, store, !s.GetList(state).MayLeave(store.Name))
+		if err := s.requireMembership(ctx, member, expected); err != nil {
+			return err
+		}
+		err := member.Chain.SaveIf(ctx, state, func(entries []checkpoint.Entry) error { return member.checkEntries(ctx, expected, entries) })
+		if errors.Is(err, checkpoint.ErrSuperseded) && s.OnSuperseded != nil {
+			s.OnSuperseded(err)
+		}
+		return err
+	})
 }
 
 func (s *Set) recordSavedState(state *cluster.State) {

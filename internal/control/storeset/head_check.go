@@ -26,15 +26,15 @@ type expectation struct {
 }
 
 func makeExpectation(state *cluster.State, store cluster.Store, isLastStore bool) expectation {
-	expected := expectation{state, store, len(state.Stores.Stores) > 0, ComputeRequiredRevision(state, store), isLastStore}
+	expected := expectation{state, store, len(state.Stores.Stores) > 0, computeRequiredRevision(state, store), isLastStore}
 	if expected.isListed || (state.IsUsed() && state.Permits(cluster.FormatVersion5)) { // A checkpoint precedes the first owner of a range.
 		expected.minRevision = max(expected.minRevision, 1)
 	}
 	return expected
 }
 
-// ComputeRequiredRevision returns a revision that the head of a synchronized store has reached. It is 0 for a partial state.
-func ComputeRequiredRevision(state *cluster.State, store cluster.Store) int64 {
+// computeRequiredRevision returns a revision that the head of a synchronized store has reached. It is 0 for a partial state.
+func computeRequiredRevision(state *cluster.State, store cluster.Store) int64 {
 	if store.AwaitsCheckpoint {
 		return 0
 	}
@@ -47,7 +47,11 @@ func (s *Set) RequireCurrent(ctx context.Context, state *cluster.State) error {
 	list := s.GetList(state)
 	return s.CallEach(ctx, list.Select(cluster.StoreSynchronized), func(ctx context.Context, member *Member) error {
 		store, _ := list.FindStore(member.Name)
-		return member.checkExpectation(ctx, makeExpectation(state, store, !list.MayLeave(store.Name)))
+		expected := makeExpectation(state, store, !list.MayLeave(store.Name))
+		if err := member.checkChain(ctx, expected); err != nil {
+			return err
+		}
+		return s.requireMembership(ctx, member, expected)
 	})
 }
 
@@ -57,18 +61,19 @@ func (m *Member) GetMissingRevision() int64 { return m.missingRevision.Load() }
 // CheckHead returns ErrOutdated unless the store has its membership, and a checkpoint of the generation of state with at least minRevision.
 func (m *Member) CheckHead(ctx context.Context, state *cluster.State, minRevision int64) error {
 	store, isListed := state.Stores.FindStore(m.Name)
-	return m.checkExpectation(ctx, expectation{state: state, store: store, isListed: isListed, minRevision: max(minRevision, 1)})
-}
-
-func (m *Member) checkExpectation(ctx context.Context, expected expectation) error {
-	entries, err := checkpoint.List(ctx, m)
-	if err == nil {
-		err = m.checkEntries(ctx, expected, entries)
-	}
-	if err != nil {
+	expected := expectation{state: state, store: store, isListed: isListed, minRevision: max(minRevision, 1)}
+	if err := m.checkChain(ctx, expected); err != nil {
 		return err
 	}
 	return m.checkMembership(ctx, expected)
+}
+
+func (m *Member) checkChain(ctx context.Context, expected expectation) error {
+	entries, err := checkpoint.List(ctx, m)
+	if err != nil {
+		return err
+	}
+	return m.checkEntries(ctx, expected, entries)
 }
 
 // checkMembership is necessary because a checkpoint that was in transit can have given an emptied store a head.

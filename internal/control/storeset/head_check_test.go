@@ -187,3 +187,29 @@ func TestUploadBatchFailsIfAnObjectWentToAMissingVolume(t *testing.T) {
 		})
 	}
 }
+
+func TestLastSynchronizedStoreRegainsOnlyAMembershipThatItHasLostAlone(t *testing.T) {
+	for name, step := range map[string]func(*fixture) error{
+		"checkpoint": (*fixture).saveNextCheckpoint,
+		"flush":      func(f *fixture) error { return f.Put(f.t.Context(), objectName, []byte("x")) },
+		"join":       func(f *fixture) error { return f.RequireCurrent(f.t.Context(), f.Snapshot()) },
+	} {
+		runWithStores(t, name, func(t *testing.T, f *fixture) {
+			member := f.FindMember("near")
+			member.LocationDigest = "digest"
+			require.NoError(t, member.Put(t.Context(), LocationPrefix+"digest", []byte{0}))
+			f.changeStore("far", excludeStore)
+			require.NoError(t, f.saveNextCheckpoint())
+			require.NoError(t, member.Delete(t.Context(), []string{FormatMembershipName(f.Snapshot(), 0)}))
+			reverted := copyObjects(t, f.near, "")
+			require.NoError(t, step(f))
+			require.NoError(t, member.CheckHead(t.Context(), f.Snapshot(), 0))
+
+			require.NoError(t, f.saveNextCheckpoint())
+			for _, replacement := range []*memory.Store{copyObjects(t, f.near, checkpoint.Prefix), copyObjects(t, f.near, LocationPrefix), reverted} {
+				f.near.Store = replacement
+				require.ErrorIs(t, step(f), ErrOutdated)
+			}
+		})
+	}
+}

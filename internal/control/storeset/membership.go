@@ -1,9 +1,11 @@
 package storeset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -35,6 +37,32 @@ func (m *Member) BeginMembership(ctx context.Context, state *cluster.State, join
 // HasMembership reports whether the store has the whole object of BeginMembership.
 func (m *Member) HasMembership(ctx context.Context, state *cluster.State, joinNumber uint64) (bool, error) {
 	return objectstore.HasObject(ctx, m, FormatMembershipName(state, joinNumber))
+}
+
+// requireMembership is checkMembership, but stores the object again if the last synchronized store has lost nothing else that would show a fault.
+// That store cannot leave, so the loss of this one object would end all checkpoints.
+func (s *Set) requireMembership(ctx context.Context, member *Member, expected expectation) error {
+	failure := member.checkMembership(ctx, expected)
+	if !errors.Is(failure, ErrOutdated) || !expected.mayLackHead || member.LocationDigest == "" {
+		return failure
+	}
+	if isUsed, err := objectstore.HasObject(ctx, member, LocationPrefix+member.LocationDigest); !isUsed {
+		return cmp.Or(err, failure)
+	}
+	state, err := s.configStore.ReadState(ctx) // That of expected can be partial.
+	if err != nil {
+		return err
+	}
+	list := s.GetList(state)
+	store, _ := list.FindStore(member.Name)
+	if !store.IsSelfSufficient() || store.JoinNumber != expected.store.JoinNumber || list.MayLeave(store.Name) {
+		return failure
+	}
+	if err := member.checkChain(ctx, makeExpectation(state, store, false)); err != nil {
+		return err
+	}
+	slog.Warn("restoring the lost membership object of an object store; run phasordb verify", "store", member.Name)
+	return member.BeginMembership(ctx, state, store.JoinNumber)
 }
 
 // DeleteObsoleteMemberships deletes the objects of the earlier generations and join numbers, and those of the finished join.

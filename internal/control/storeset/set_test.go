@@ -20,7 +20,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const objectName = "0000000000000001/1-0"
@@ -354,16 +353,5 @@ func TestCheckpoint(t *testing.T) {
 		missed, err := objectstore.ListAll(t.Context(), f, MissedPrefix)
 		require.NoError(t, err)
 		require.Len(t, missed, 1)
-	})
-}
-
-func TestKnownIssueStoreFailsAtTheEndOfAJoin(t *testing.T) {
-	runWithStores(t, "the complete store cannot continue alone", func(t *testing.T, f *fixture) {
-		f.changeStore("far", excludeStore)
-		f.changeStore("far", cluster.BeginJoin)
-		f.changeStore("far", cluster.CompleteJoin)
-		failing, _ := f.Snapshot().Stores.FindStore("near")
-		_, err := excludeStore(failing)(f.Snapshot())
-		expectedfailure.RequireFailure(t, err, "is the last synchronized one")
 	})
 }

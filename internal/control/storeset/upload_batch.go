@@ -65,7 +65,7 @@ func (s *Set) confirmUploads(ctx context.Context, names []string) error {
 			continue
 		}
 		return s.CallEach(ctx, []cluster.Store{store}, func(ctx context.Context, member *Member) error {
-			if err := member.checkVolume(ctx, state, store); err != nil {
+			if err := s.checkVolume(ctx, member, state, store); err != nil {
 				return err
 			}
 			return s.scheduler.ForEach(ctx, len(names), maxConcurrentLookups, func(ctx context.Context, index int) error {
@@ -81,9 +81,9 @@ func (s *Set) confirmUploads(ctx context.Context, names []string) error {
 }
 
 // checkVolume returns ErrOutdated if the last synchronized store is empty.
-func (m *Member) checkVolume(ctx context.Context, state *cluster.State, store cluster.Store) error {
+func (s *Set) checkVolume(ctx context.Context, m *Member, state *cluster.State, store cluster.Store) error {
 	if len(state.Stores.Stores) > 0 {
-		return m.checkMembership(ctx, makeExpectation(state, store, true))
+		return s.requireMembership(ctx, m, makeExpectation(state, store, true))
 	}
 	if m.LocationDigest == "" {
 		return nil

@@ -34,7 +34,7 @@ func (s *Service) RunExclusions(ctx context.Context) {
 	}
 }
 
-// makeTestRequest returns the request that tests store for a minRevision from storeset.ComputeRequiredRevision.
+// makeTestRequest returns the request that tests store. A synchronized one must have a checkpoint of minRevision.
 func makeTestRequest(store cluster.Store, minRevision int64) *pb.CheckStoreRequest {
 	request := &pb.CheckStoreRequest{Store: store.Name}
 	if store.State == cluster.StoreSynchronized {
@@ -43,10 +43,28 @@ func makeTestRequest(store cluster.Store, minRevision int64) *pb.CheckStoreReque
 	return request
 }
 
+// excludeIfFailing does nothing for the last store that is self-sufficient.
 func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
-	if !s.Stores.GetList(s.ConfigStore.Snapshot()).MayLeave(store.Name) {
+	if s.Stores.GetList(s.ConfigStore.Snapshot()).MayLeave(store.Name) {
+		s.excludeAfter(ctx, store, func(context.Context) error { return nil })
+	}
+}
+
+// replaceIfFailing is excludeIfFailing for a node with confirmed stores. It also lets a store that lacks only its first checkpoint replace the last self-sufficient one.
+func (s *Service) replaceIfFailing(ctx context.Context, store cluster.Store) {
+	list := s.Stores.GetList(s.ConfigStore.Snapshot())
+	index := slices.IndexFunc(list.Stores, func(other cluster.Store) bool { return other.AwaitsCheckpoint })
+	if list.MayLeave(store.Name) || index < 0 || s.Stores.FindMember(list.Stores[index].Name) == nil {
+		s.excludeIfFailing(ctx, store)
 		return
 	}
+	s.excludeAfter(ctx, store, func(ctx context.Context) error {
+		return s.saveFirstCheckpoint(ctx, s.Stores.FindMember(list.Stores[index].Name), s.Stores.AppendCheckpoint)
+	})
+}
+
+// excludeAfter calls prepare, and then excludes store, if that fails its test.
+func (s *Service) excludeAfter(ctx context.Context, store cluster.Store, prepare func(context.Context) error) {
 	ctx, cancel := s.Scheduler.WithTimeout(ctx, exclusionTimeout)
 	defer cancel()
 	// The flags of a node are the operator's decision, so they need no vote.
@@ -66,9 +84,14 @@ func (s *Service) excludeIfFailing(ctx context.Context, store cluster.Store) {
 	if s.ConfigStore.Snapshot().Stores.HasLeft(store) {
 		return
 	}
-	state, err := s.ConfigStore.ReadState(ctx) // Only a complete state shows that the other store is outdated.
+	var minRevision int64
+	err := prepare(ctx)
 	if err == nil {
-		err = s.requireOtherStore(ctx, state, store.Name)
+		// This only reads the revision. Each node that waits for the store gets here at once, so none may list the whole state.
+		minRevision, err = s.ConfigStore.AdvanceCheckpointedRevision(ctx, 0, s.Stores.SaveCheckpoint)
+	}
+	if err == nil {
+		err = s.requireOtherStore(ctx, store.Name, minRevision)
 	}
 	if err == nil {
 		_, err = s.ConfigStore.Update(ctx, cluster.ExcludeStore(store, fmt.Sprintf("node %s: %v", s.NodeName, failure)))

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,9 @@ const (
 type replaceableStore struct {
 	fixture *fixture
 	volume  objectstore.Store // The fixture's requestMutex guards it.
+	// latency delays each request. readBytes counts the results of ReadAt.
+	latency                 time.Duration
+	requestCount, readBytes atomic.Int64
 }
 
 // beginRequest gives each request its own instant, so that under synctest its caller proceeds before the next one takes effect.
@@ -43,7 +47,8 @@ func (s *replaceableStore) beginRequest() objectstore.Store {
 	f.requestTime = slices.MaxFunc([]time.Time{f.requestTime, time.Now()}, time.Time.Compare).Add(time.Microsecond)
 	delay := time.Until(f.requestTime)
 	f.requestMutex.Unlock()
-	time.Sleep(delay)
+	s.requestCount.Add(1)
+	time.Sleep(delay + s.latency)
 	f.requestMutex.Lock()
 	defer f.requestMutex.Unlock()
 	if f.beforeRequest != nil {
@@ -73,7 +78,9 @@ func (s *replaceableStore) PutIfAbsent(ctx context.Context, name string, data []
 }
 
 func (s *replaceableStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	return s.beginRequest().ReadAt(ctx, name, offset, length)
+	data, err := s.beginRequest().ReadAt(ctx, name, offset, length)
+	s.readBytes.Add(int64(len(data)))
+	return data, err
 }
 
 func (s *replaceableStore) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
@@ -91,6 +98,8 @@ type fixture struct {
 	createVolume   func() objectstore.Store
 	source, target *replaceableStore
 	flushCount     int
+	// stateReadCount counts the listings of the whole config store.
+	stateReadCount atomic.Int64
 
 	requestMutex  sync.Mutex
 	requestTime   time.Time
@@ -103,11 +112,10 @@ type fixture struct {
 
 func createMemoryVolume() objectstore.Store { return memory.New() }
 
-// newFixture returns a cluster with some history, and with an absent target. That has the first part of the history if isReturning is set.
-// oldSource is a copy of the source from before the last flushes.
-func newFixture(t *testing.T, createVolume func() objectstore.Store, isReturning bool) (f *fixture, oldSource objectstore.Store) {
-	f = &fixture{t: t, createVolume: createVolume, state: cluster.NewState(7, 2)}
-	f.source, f.target = &replaceableStore{f, createVolume()}, &replaceableStore{f, createVolume()}
+// newEmptyFixture returns a cluster without data, whose stores are both synchronized.
+func newEmptyFixture(t *testing.T, createVolume func() objectstore.Store, rangeCount int) *fixture {
+	f := &fixture{t: t, createVolume: createVolume, state: cluster.NewState(7, rangeCount)}
+	f.source, f.target = &replaceableStore{fixture: f, volume: createVolume()}, &replaceableStore{fixture: f, volume: createVolume()}
 	f.Service = NewService(Dependencies{
 		Scheduler: task.System, ConfigStore: f, Pins: gc.NewTracker(f.Snapshot), CopyBytesPerSecond: 1 << 40,
 		NewTreeStore: func(objects objectstore.Store) TreeStore { return tree.NewSerialStore(task.System, objects) },
@@ -119,9 +127,20 @@ func newFixture(t *testing.T, createVolume func() objectstore.Store, isReturning
 	for joinNumber, member := range f.Stores.ListMembers() {
 		require.NoError(t, errors.Join(member.BeginMembership(t.Context(), f.state, uint64(joinNumber)), member.Chain.Save(t.Context(), f.state)))
 	}
+	return f
+}
+
+func (f *fixture) excludeTarget() {
+	_, err := f.Update(f.t.Context(), cluster.ExcludeStore(f.getStore("target"), ""))
+	require.NoError(f.t, err)
+}
+
+// newFixture returns a cluster with some history, and with an absent target. That has the first part of the history if isReturning is set.
+// oldSource is a copy of the source from before the last flushes.
+func newFixture(t *testing.T, createVolume func() objectstore.Store, isReturning bool) (f *fixture, oldSource objectstore.Store) {
+	f = newEmptyFixture(t, createVolume, 2)
 	f.flushRanges()
-	_, err := f.Update(t.Context(), cluster.ExcludeStore(f.getStore("target"), ""))
-	require.NoError(t, err)
+	f.excludeTarget()
 	if !isReturning {
 		f.target.setVolume(createVolume())
 	}
@@ -289,10 +308,18 @@ func (f *fixture) WaitUntil(ctx context.Context, condition func(*cluster.State) 
 	}
 }
 
-func (f *fixture) ReadState(context.Context) (*cluster.State, error) { return f.Snapshot(), nil }
+func (f *fixture) ReadState(context.Context) (*cluster.State, error) {
+	f.stateReadCount.Add(1)
+	return f.Snapshot(), nil
+}
 
 func (f *fixture) ReadMarkedState(context.Context) (*cluster.State, error) {
+	f.stateReadCount.Add(1)
 	return f.changeState(func(*cluster.State) {}), nil
+}
+
+func (f *fixture) AdvanceCheckpointedRevision(context.Context, int64, func(context.Context, *cluster.State) error) (int64, error) {
+	return f.Snapshot().Checkpointed.Revision, nil
 }
 
 func (*fixture) ListStoreLocations(context.Context) ([]string, error) { return nil, nil }

@@ -46,7 +46,7 @@ func (s *Service) RunJoins(ctx context.Context, journal cluster.JournalID) {
 	}
 	s.Scheduler.Repeat(ctx, monitorInterval, func() {
 		for _, store := range s.Stores.SelectStores(cluster.StoreSynchronized, cluster.StoreJoining) {
-			s.excludeIfFailing(ctx, store)
+			s.replaceIfFailing(ctx, store)
 		}
 		if err := errors.Join(s.removeUnconfiguredStores(ctx), s.hintMissedDeletions(ctx, journal)); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot maintain the list of object stores; retrying", "error", err)
@@ -91,7 +91,7 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 				_, _ = s.ConfigStore.Update(ctx, cluster.RecordStoreReason(store, err.Error())) // The next attempt repeats it.
 			}
 		case store.AwaitsCheckpoint:
-			err = s.saveFirstCheckpoint(ctx, member)
+			err = s.saveFirstCheckpoint(ctx, member, s.saveInAllStores)
 		case store.State == cluster.StoreAbsent && s.Scheduler.Since(joinTime).Abs() >= joinDelay:
 			if err = s.beginJoin(ctx, store, member); err == nil {
 				if s.Scheduler.Since(joinTime).Abs() >= stableDuration {
@@ -328,7 +328,7 @@ func (s *Service) admitStore(ctx context.Context, state *cluster.State, joining 
 	} else if err != nil {
 		return err
 	}
-	if err := storeidentity.RecordLocation(ctx, s.ConfigStore, member, nil); err != nil {
+	if err := storeidentity.RecordLocation(ctx, s.ConfigStore, state, member, nil); err != nil {
 		return err
 	}
 	// The link can have arrived after a reversion. A later one removes the link, which the first checkpoint notices.
@@ -338,11 +338,15 @@ func (s *Service) admitStore(ctx context.Context, state *cluster.State, joining 
 	if _, err := s.ConfigStore.Update(ctx, cluster.CompleteJoin(joining)); err != nil {
 		return err
 	}
-	return s.saveFirstCheckpoint(ctx, member)
+	return s.saveFirstCheckpoint(ctx, member, s.saveInAllStores)
+}
+
+func (s *Service) saveInAllStores(ctx context.Context, state *cluster.State, _ cluster.Store) error {
+	return s.Stores.SaveCheckpoint(ctx, state)
 }
 
 // saveFirstCheckpoint gives a store that has just joined the flushes that the other stores' checkpoints have released meanwhile.
-func (s *Service) saveFirstCheckpoint(ctx context.Context, member *storeset.Member) error {
+func (s *Service) saveFirstCheckpoint(ctx context.Context, member *storeset.Member, save func(context.Context, *cluster.State, cluster.Store) error) error {
 	state, err := s.ConfigStore.ReadState(ctx)
 	if err != nil {
 		return err
@@ -351,7 +355,7 @@ func (s *Service) saveFirstCheckpoint(ctx context.Context, member *storeset.Memb
 	if !store.AwaitsCheckpoint {
 		return nil
 	}
-	if err := s.Stores.SaveCheckpoint(ctx, state); err != nil {
+	if err := save(ctx, state, store); err != nil {
 		return err
 	}
 	if _, err := s.ConfigStore.Update(ctx, cluster.RecordStoreCheckpoint(store)); err != nil {

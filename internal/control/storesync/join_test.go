@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -256,7 +257,9 @@ func TestJoinRefusesAHeadOfUnknownLineageWithoutACommonChain(t *testing.T) {
 					state.Stores.Stores = []cluster.Store{{Name: "source", JoinNumber: 2}, state.Stores.Stores[1]}
 				}
 			})
-			_, _, err := f.readAncestor(t.Context(), f.Stores.FindMember("target"))
+			entries, err := checkpoint.List(t.Context(), f.target)
+			require.NoError(t, err)
+			_, err = f.selectAncestor(t.Context(), f.Stores.FindMember("target"), entries, f.Snapshot())
 			if hasCommonChain {
 				require.NoError(t, err)
 			} else {

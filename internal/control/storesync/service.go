@@ -44,6 +44,7 @@ type ConfigStore interface {
 	gc.StateReader
 	storeidentity.LocationRegistry
 	ReadMarkedState(context.Context) (*cluster.State, error)
+	AdvanceCheckpointedRevision(ctx context.Context, requiredRevision int64, save func(context.Context, *cluster.State) error) (int64, error)
 	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
 	Update(context.Context, cluster.Decision) (*cluster.State, error)
 }
@@ -126,7 +127,7 @@ func (s *Service) testStore(ctx context.Context, request *pb.CheckStoreRequest) 
 	}
 	timeout := testTimeout
 	if request.Probe == 0 {
-		if s.requireOtherStore(ctx, s.ConfigStore.Snapshot(), request.Store) != nil {
+		if s.requireOtherStore(ctx, request.Store, 0) != nil {
 			return nil
 		}
 		timeout = max(timeout, minSlowdownFactor*(s.Scheduler.Since(startTime)-comparisonDelay))
@@ -155,13 +156,13 @@ func (s *Service) testUpload(ctx context.Context, request *pb.CheckStoreRequest)
 }
 
 // requireOtherStore fails unless another store than failingName passes its test, and the cluster can continue with that alone.
-func (s *Service) requireOtherStore(ctx context.Context, state *cluster.State, failingName string) error {
+func (s *Service) requireOtherStore(ctx context.Context, failingName string, minRevision int64) error {
 	err := errors.New("no other store is synchronized")
-	for _, store := range state.Stores.Stores {
+	for _, store := range s.ConfigStore.Snapshot().Stores.Stores {
 		if store.Name == failingName || !store.IsSelfSufficient() {
 			continue
 		}
-		request := makeTestRequest(store, storeset.ComputeRequiredRevision(state, store))
+		request := makeTestRequest(store, minRevision)
 		if err = s.callWithTimeout(ctx, func(ctx context.Context) error { return s.performTest(ctx, request) }); err == nil {
 			break
 		}

@@ -3,15 +3,26 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/writer"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 )
 
 const (
-	// maxRetentionUtilization is the part of the journal quota that retained flushes may fill. It is below
-	// the utilization that causes flushes, which could free nothing, and leaves most of the quota for an outage.
-	maxRetentionUtilization = 1.0 / 3
+	// The retention ends releaseTime before a write could be refused, at the rate of the last growthWindow.
+	// That covers its transaction, and the replicas' deletions.
+	releaseTime  = 5 * time.Second
+	growthWindow = time.Second
+	// It leaves at least minRetentionMargin for a burst, and lasts at least to minRetentionUtilization.
+	minRetentionMargin      = 0.075
+	minRetentionUtilization = 1.0 / 3
+	// maxDirectoryUtilization is just below the pb.JournalUsage.DirectoryPercent at which writes wait for a replica's rewrites.
+	maxDirectoryUtilization = 0.975
 	retentionCheckInterval  = 50 * time.Millisecond
 )
 
@@ -19,29 +30,65 @@ const (
 func (inc *incarnation) limitFlushRetention() {
 	isRetaining := func(state *cluster.State) bool { return state.Stores.RetainsFlushes }
 	for {
-		state, err := inc.configStore.WaitUntil(inc.ctx, isRetaining)
-		if err != nil {
+		if _, err := inc.configStore.WaitUntil(inc.ctx, isRetaining); err != nil {
 			return
 		}
-		if cause := inc.findNeedForRelease(state); cause != "" {
-			if _, err := inc.configStore.Update(inc.ctx, cluster.EndFlushRetention()); err == nil {
-				slog.Error("the journals no longer keep the flushes that only one object store has", "cause", cause)
+		var growth growthMeter
+		for state := inc.configStore.Snapshot(); isRetaining(state); state = inc.configStore.Snapshot() {
+			usage := inc.writer.GetUsage()
+			cause := findNeedForRelease(state, inc.journal, usage, growth.addSample(usage), inc.writer.HasFillingMember())
+			if cause != "" {
+				if _, err := inc.configStore.Update(inc.ctx, cluster.EndFlushRetention()); err == nil {
+					slog.Error("the journals no longer keep the flushes that only one object store has", "cause", cause)
+				}
 			}
-		}
-		if !inc.scheduler.Sleep(inc.ctx, retentionCheckInterval) {
-			return
+			if !inc.scheduler.Sleep(inc.ctx, retentionCheckInterval) {
+				return
+			}
 		}
 	}
 }
 
-// findNeedForRelease returns the empty string if nothing waits for flushed records to be freed.
-func (inc *incarnation) findNeedForRelease(state *cluster.State) string {
-	usage := inc.writer.GetUsage()
-	if usage != nil && float64(usage.UsedBytes) >= maxRetentionUtilization*float64(usage.QuotaBytes) {
-		return fmt.Sprintf("journal group %q uses %d of %d bytes", inc.journal.Group, usage.UsedBytes, usage.QuotaBytes)
+// growthMeter predicts the growth of a group's usage. The zero value is ready for use.
+type growthMeter struct {
+	previous *pb.JournalUsage
+	// increments has the growth between each two samples of the last growthWindow.
+	increments []int64
+}
+
+// addSample is called at each retentionCheckInterval, and returns the expected growth within releaseTime. usage may be nil.
+// It omits the largest increment, which can be the change to the report of another replica.
+func (m *growthMeter) addSample(usage *pb.JournalUsage) (growthBytes int64) {
+	var increment int64
+	if usage != nil && m.previous != nil {
+		increment = usage.UsedBytes - m.previous.UsedBytes
 	}
-	if state.HasLostMajority(inc.journal.ID) { // Its empty disks are rebuilt only up to the released records.
-		return fmt.Sprintf("journal group %q has lost a majority of its disks", inc.journal.Group)
+	m.previous = usage
+	if m.increments = append(m.increments, increment); len(m.increments) > int(growthWindow/retentionCheckInterval) {
+		m.increments = m.increments[1:]
+	}
+	for _, increment := range m.increments {
+		growthBytes += increment
+	}
+	return max(growthBytes-max(slices.Max(m.increments), 0), 0) * int64(releaseTime/growthWindow)
+}
+
+// findNeedForRelease returns the empty string if nothing waits for flushed records to be freed. usage may be nil.
+func findNeedForRelease(state *cluster.State, journal *cluster.Journal, usage *pb.JournalUsage, growthBytes int64, hasFillingMember bool) string {
+	isNear := func(utilization, limit float64, capacityBytes int64) bool {
+		margin := admission.Space{UsedBytes: growthBytes, LimitBytes: capacityBytes}.GetUtilization()
+		return usage != nil && utilization >= max(limit-max(margin, minRetentionMargin), minRetentionUtilization)
+	}
+	quota := admission.Space{UsedBytes: usage.GetUsedBytes(), LimitBytes: usage.GetQuotaBytes()}
+	switch {
+	case isNear(quota.GetUtilization(), admission.RefusalWatermark, quota.LimitBytes):
+		return fmt.Sprintf("journal group %q uses %d of %d bytes", journal.Group, quota.UsedBytes, quota.LimitBytes)
+	case isNear(float64(usage.GetDirectoryPercent())/100, maxDirectoryUtilization, min(quota.LimitBytes, protocol.MaxLoggedBytes)):
+		return fmt.Sprintf("the directories of journal group %q are at %d%% of a limit", journal.Group, usage.DirectoryPercent)
+	case hasFillingMember:
+		return fmt.Sprintf("a replica of journal group %q with a smaller quota is nearly full", journal.Group)
+	case state.HasLostMajority(journal.ID): // Its empty disks are rebuilt only up to the released records.
+		return fmt.Sprintf("journal group %q has lost a majority of its disks", journal.Group)
 	}
 	for id := range state.Replicas {
 		if id.Member == 0 && state.IsGroupDraining(id.Group) {
@@ -49,4 +96,23 @@ func (inc *incarnation) findNeedForRelease(state *cluster.State) string {
 		}
 	}
 	return ""
+}
+
+// flushedJournal is the journal of inc as its flusher sees it.
+type flushedJournal struct {
+	*writer.Writer
+	inc *incarnation
+}
+
+// GetUsage omits the retained flushes, which no further flush could free. It assumes that the group's other nodes have as many unflushed bytes as this one.
+func (j flushedJournal) GetUsage() *pb.JournalUsage {
+	usage := j.Writer.GetUsage()
+	if usage == nil || !j.inc.configStore.Snapshot().Stores.RetainsFlushes {
+		return usage
+	}
+	unflushedBytes := min(usage.UsedBytes, j.inc.flusher.GetUnflushedBytes()*max(usage.WriterCount, 1))
+	return &pb.JournalUsage{
+		UsedBytes: unflushedBytes, QuotaBytes: usage.QuotaBytes, WriterCount: usage.WriterCount, FreeMemoryBytes: usage.FreeMemoryBytes,
+		DirectoryPercent: min(usage.DirectoryPercent, 100*unflushedBytes/protocol.MaxLoggedBytes),
+	}
 }

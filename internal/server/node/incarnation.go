@@ -109,7 +109,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 		GetEarliestTime: inc.clock.getEarliestTime,
 	})
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
-		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
+		Scheduler: n.scheduler, JournalID: id, Journal: flushedJournal{inc.writer, inc}, Buffers: inc.buffers, Committer: inc.committer,
 		Health: inc.flushHealth, OnSpilled: func() { inc.replayer.NotifySpill() },
 		Network: n.network, GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
 		PrepareFreeze: inc.sequencer.MergeFrozenMarks, OnFrozen: func(last uint64) { inc.ingest.FreezeMarks(last) },
