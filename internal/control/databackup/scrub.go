@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -22,6 +23,8 @@ const (
 	maxListedObjects = 1 << 18
 	// journalDigitCount is the length of the journal ID that starts the name of each object of a flush.
 	journalDigitCount = 16
+	// scrubPositionName has the name of the last object that a backup has read.
+	scrubPositionName = "backup/scrub-position"
 )
 
 // scrub finds the damage that the objects of earlier backups have suffered in the destination.
@@ -29,24 +32,52 @@ type scrub struct {
 	*run
 	maxListedObjects int
 	remainingBytes   int64
+	// mayRead selects the objects of the running pass. lastRead is the name of the last one that was read.
+	mayRead  func(name string) bool
+	lastRead string
 }
 
-// repairEarlierObjects compares the names and the sizes of all objects with the source, and reads a random part of them.
+// repairEarlierObjects compares the names and the sizes of all objects with the source, and reads those that follow the ones of the previous backup.
 // It copies again what r.next needs, and fails if that leaves a tree of r.next damaged.
 func (r *run) repairEarlierObjects(ctx context.Context) error {
-	s := &scrub{r, maxListedObjects, max(minScrubBytes, scrubFactor*int64(r.copiedBytes.Load()))}
+	s := &scrub{run: r, maxListedObjects: maxListedObjects, remainingBytes: max(minScrubBytes, scrubFactor*int64(r.copiedBytes.Load()))}
 	return s.checkAll(objectstore.WithSlowTransfers(ctx))
 }
 
+// checkAll accepts any stored position. Before format version 6, it stores none, and uses a random one.
 func (s *scrub) checkAll(ctx context.Context) error {
+	stored, err := objectstore.ReadWhole(ctx, s.destination, scrubPositionName)
+	if err != nil && !objectstore.IsAnswer(err) {
+		return err
+	}
+	position, storesPosition := string(stored), s.next.Permits(cluster.FormatVersion6)
+	if !storesPosition {
+		position = fmt.Sprintf("%016x", s.Scheduler.Random().Uint64())
+	}
+	s.mayRead = func(name string) bool { return name > position }
+	if err = s.checkInNameOrder(ctx); err == nil && s.remainingBytes > 0 && position != "" {
+		s.mayRead = func(name string) bool { return name <= position }
+		err = s.checkInNameOrder(ctx)
+	}
+	if err != nil || s.remainingBytes > 0 || !storesPosition {
+		return err
+	}
+	return s.destination.Put(ctx, scrubPositionName, []byte(s.lastRead))
+}
+
+func (s *scrub) checkInNameOrder(ctx context.Context) error {
+	prefixes := []string{""} // The objects of flushes precede those of snapshots.
 	for _, record := range s.next.ListSnapshots() {
 		if record.IsPartial {
-			if err := s.checkPrefix(ctx, snapshot.FormatPrefix(record.ID)); err != nil {
-				return err
-			}
+			prefixes = append(prefixes, snapshot.FormatPrefix(record.ID))
 		}
 	}
-	return s.checkPrefix(ctx, "")
+	for _, prefix := range sortUnique(prefixes) {
+		if err := s.checkPrefix(ctx, prefix); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listSizes returns nil if a prefix of journal IDs has too many objects.
@@ -73,7 +104,7 @@ func (s *scrub) checkPrefix(ctx context.Context, prefix string) error {
 		return err
 	}
 	if copied == nil {
-		for _, digit := range s.Scheduler.Random().Perm(16) {
+		for digit := range 16 {
 			if err := s.checkPrefix(ctx, fmt.Sprintf("%s%x", prefix, digit)); err != nil {
 				return err
 			}
@@ -81,14 +112,12 @@ func (s *scrub) checkPrefix(ctx context.Context, prefix string) error {
 		return nil
 	}
 	// The snapshots of the run keep each object that r.next needs in the source.
-	names := slices.Sorted(maps.Keys(original))
-	s.Scheduler.Random().Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 	var damaged, sampled []string
-	for _, name := range names {
+	for _, name := range slices.Sorted(maps.Keys(original)) {
 		if copied[name] < original[name] {
 			damaged = append(damaged, name)
-		} else if s.remainingBytes > 0 {
-			sampled, s.remainingBytes = append(sampled, name), s.remainingBytes-copied[name]
+		} else if s.remainingBytes > 0 && s.mayRead(name) {
+			sampled, s.remainingBytes, s.lastRead = append(sampled, name), s.remainingBytes-copied[name], name
 		}
 	}
 	err = s.Scheduler.ForEach(ctx, len(sampled), maxConcurrentCopies, func(ctx context.Context, index int) error {

@@ -62,11 +62,29 @@ func TestBackupCopiesADamagedObjectOfAnEarlierOneAgain(t *testing.T) {
 				if damage != nil {
 					require.NoError(t, r.destination.Put(t.Context(), earlierObject, damage(bytes.Clone(expected))))
 				}
-				require.NoError(t, (&scrub{r, maxListed, minScrubBytes}).checkAll(t.Context()))
+				require.NoError(t, (&scrub{run: r, maxListedObjects: maxListed, remainingBytes: minScrubBytes}).checkAll(t.Context()))
 				actual, _ := objectstore.ReadWhole(t.Context(), r.destination, earlierObject)
 				require.Equal(t, expected, actual)
 				require.EqualValues(t, 1, r.copiedObjectCount.Load())
 			})
+		}
+	}
+}
+
+func TestSuccessiveBackupsReadEachEarlierObjectInTurn(t *testing.T) {
+	for _, maxListed := range []int{maxListedObjects, 2} {
+		r := newCopiedRun(t)
+		infos, err := objectstore.ListAll(t.Context(), r.destination, "0")
+		require.NoError(t, err)
+		for range 10 {
+			expected, err := objectstore.ReadWhole(t.Context(), r.destination, earlierObject)
+			require.NoError(t, err)
+			require.NoError(t, r.destination.Put(t.Context(), earlierObject, flipLeafBit(bytes.Clone(expected))))
+			for range infos { // Each reads one object.
+				require.NoError(t, (&scrub{run: r, maxListedObjects: maxListed, remainingBytes: 1}).checkAll(t.Context()))
+			}
+			actual, _ := objectstore.ReadWhole(t.Context(), r.destination, earlierObject)
+			require.Equal(t, expected, actual)
 		}
 	}
 }
