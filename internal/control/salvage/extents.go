@@ -32,6 +32,11 @@ type lostStream struct {
 	extents   []storedExtent
 }
 
+// overlaps reports whether a time from first to last is lost.
+func (s *lostStream) overlaps(first, last int64) bool {
+	return slices.ContainsFunc(s.intervals, func(interval series.Interval) bool { return interval.Start <= last && interval.End > first })
+}
+
 // storedExtent locates consecutive leaves of one stream, or one blob with the height treeformat.RootHeight.
 type storedExtent struct {
 	treeformat.Extent
@@ -145,10 +150,7 @@ func (l *lostStreams) addExtent(extent storedExtent) {
 		described := cmp.Or(treeread.FindMetadata(l.metadata, extent.Stream), &series.Stream{ID: extent.Stream})
 		l.byID[extent.Stream] = &lostStream{Stream: *described, intervals: []series.Interval{series.AllTime}}
 	}
-	overlaps := func(interval series.Interval) bool {
-		return interval.Start <= extent.Last && interval.End > extent.First
-	}
-	if stream := l.byID[extent.Stream]; stream != nil && slices.ContainsFunc(stream.intervals, overlaps) {
+	if stream := l.byID[extent.Stream]; stream != nil && stream.overlaps(extent.First, extent.Last) {
 		stream.extents = append(stream.extents, extent)
 	}
 }

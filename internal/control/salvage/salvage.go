@@ -1,5 +1,5 @@
 // Package salvage saves all intact points that the object store has for the damaged streams and intervals of a range,
-// before a repair gives any of them up. They are in leaves, in deferred blobs and in the deltas of undo records.
+// before a repair gives any of them up. They are in leaves, in deferred blobs and in the deltas of undo records. It saves the statistics of expired points too.
 //
 // Only the damaged blobs said which points are current, so a tree that was rebuilt from the others could have overwritten or
 // deleted points. They are therefore stored as Parquet files, which an operator inspects and imports.

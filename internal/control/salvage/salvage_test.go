@@ -24,6 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
@@ -169,6 +170,35 @@ func TestSavePoints(t *testing.T) {
 		r, root, _ := newRange(t)
 		r.damageBlobs(root.Catalog, root.CatalogCopy)
 		require.Equal(t, saved{".:a": pointsOfA, ".:b": pointsOfB}, r.savePoints())
+	})
+	t.Run("statistics of expired points", func(t *testing.T) {
+		objects := memory.New()
+		r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
+		r.flush(a, func(buffer *memtable.Buffer) { buffer.Append([]int64{1, 2, 11, 12, 21}, []float64{1, 3, 5, 5, 7}) })
+		work := tree.Maintenance{Expiry: new(tree.Expiry)}
+		_, err := r.trees.PlanExpiry(t.Context(), r.root, tree.ExpiryPolicy{
+			GetCutoffs: func(series.Stream) tree.Cutoffs {
+				return tree.Cutoffs{PointsBefore: 20, StatisticsBefore: 0, Width: 10}
+			},
+			ReadFlags: func(_ context.Context, streams []series.Stream, _ series.Interval) ([]*rollup.Flags, error) {
+				return make([]*rollup.Flags, len(streams)), nil
+			},
+		}, func(changes tree.ExpiryChanges) error {
+			work.Expiry.AddChanges(7, changes)
+			return nil
+		})
+		require.NoError(t, err)
+		roots, err := r.trees.Flush(t.Context(), "0000000000000000/99", []tree.RangeUpdate{{RangeState: tree.RangeState{Root: r.root}, Range: 7, Maintenance: work, WritesIndex: true}})
+		require.NoError(t, err)
+		r.root = roots[0]
+		root, err := treeformat.ParseRoot(r.root)
+		require.NoError(t, err)
+		r.damageBlobs(root.Catalog, root.CatalogCopy)
+		actual := r.savePoints()
+		require.Equal(t, "7", actual[".:a"][formatTime(21)])
+		for name, expected := range map[string][2]string{"count": {"2", "2"}, "min": {"1", "5"}, "mean": {"2", "5"}, "max": {"3", "5"}, "stddev": {"1", "0"}} {
+			require.Equal(t, map[string]string{formatTime(1): expected[0], formatTime(11): expected[1]}, actual["statistics-"+name+":a"], name)
+		}
 	})
 	t.Run("root", func(t *testing.T) {
 		r, _, _ := newRange(t)

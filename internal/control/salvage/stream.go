@@ -35,6 +35,8 @@ type foundPoint struct {
 	time   int64
 	value  float64
 	extent *storedExtent
+	// directory is that of a statistic, or empty.
+	directory string
 }
 
 func (s *streamSaver) saveExtents(ctx context.Context) error {
@@ -69,6 +71,8 @@ func (s *streamSaver) readExtent(ctx context.Context, extent *storedExtent) erro
 			return fmt.Errorf("decode the writes of stream %s in object %q: %w", s.stream.ID, extent.object, err)
 		}
 		leaves = slices.Values([]multirun.Points{points})
+	} else {
+		s.addStatistics(data, extent)
 	}
 	for leaf := range leaves {
 		for _, interval := range s.stream.intervals {
@@ -81,7 +85,7 @@ func (s *streamSaver) readExtent(ctx context.Context, extent *storedExtent) erro
 func (s *streamSaver) addVersions(leaf multirun.Points, extent *storedExtent) {
 	preferred := leaf.SelectPreferred(new(series.Points))
 	for index, time := range preferred.Times {
-		s.undecided = append(s.undecided, foundPoint{time, preferred.Values[index], extent})
+		s.undecided = append(s.undecided, foundPoint{time, preferred.Values[index], extent, ""})
 	}
 	for conflict := range leaf.Conflicts {
 		for index := 1; index < len(conflict.Times); index++ {
@@ -97,25 +101,25 @@ func (s *streamSaver) decidePoints(end int64) {
 		if a.time != b.time {
 			return cmp.Compare(a.time, b.time)
 		}
-		return cmp.Or(cmp.Compare(a.extent.source, b.extent.source), cmp.Compare(b.extent.flushNumber, a.extent.flushNumber))
+		return cmp.Or(cmp.Compare(a.directory, b.directory), cmp.Compare(a.extent.source, b.extent.source), cmp.Compare(b.extent.flushNumber, a.extent.flushNumber))
 	})
 	rest := s.undecided
 	var candidates []foundPoint
 	for len(rest) > 0 && rest[0].time < end {
 		candidates, rest = append(candidates[:0], rest[0]), rest[1:]
 		newest, isAmbiguous := candidates[0], false
-		for ; len(rest) > 0 && rest[0].time == newest.time; rest = rest[1:] {
+		for ; len(rest) > 0 && rest[0].time == newest.time && rest[0].directory == newest.directory; rest = rest[1:] {
 			if rest[0].extent.source != newest.extent.source {
 				isAmbiguous = isAmbiguous || math.Float64bits(rest[0].value) != math.Float64bits(newest.value)
 				newest, candidates = rest[0], append(candidates, rest[0])
 			}
 		}
 		if !isAmbiguous {
-			s.addPoint("", newest.time, newest.value)
+			s.addPoint(newest.directory, newest.time, newest.value)
 			continue
 		}
 		for _, candidate := range candidates {
-			s.addPoint("ambiguous-"+candidate.extent.source+"/", candidate.time, candidate.value)
+			s.addPoint(candidate.directory+"ambiguous-"+candidate.extent.source+"/", candidate.time, candidate.value)
 		}
 	}
 	s.undecided = append(s.undecided[:0], rest...)

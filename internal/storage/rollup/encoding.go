@@ -154,6 +154,22 @@ func Decode(block []byte, reuse []Rollup) ([]Rollup, error) {
 	return rollups, nil
 }
 
+// MeasureBlock returns the length of the block that data starts with, or 0 if its first fields cannot be those of one.
+func MeasureBlock(data []byte) int {
+	if len(data) == 0 || data[0] != formatVersion {
+		return 0
+	}
+	decoder := wire.NewDecoder(data, formatVersion)
+	decoder.ReadUint64()
+	for range 1 + 2*len(totalColumns) + len(rollupColumns) {
+		decoder.ReadBytes()
+	}
+	if decoder.GetError() != nil {
+		return 0
+	}
+	return len(data) - decoder.CountRemainingBytes()
+}
+
 func readColumns[Row any](decoder *wire.Decoder, t *table, columns []column[Row], rows []*Row) {
 	for _, current := range columns {
 		var err error
