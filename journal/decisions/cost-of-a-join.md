@@ -14,8 +14,6 @@
 
 One read suffices because the node delays `GetPins` while it reads. A collector that has asked earlier has an earlier state, and what that does not reach, no later root does.
 
-MEASUREMENTS
-
 **The exclusion of a lost store** took 4.8 s on separate machines. It waited 3 s for voters that were lost with the site, and then each node with a blocked flush listed the whole config store.
 Both are gone. In `TestScenarioSiteIsLostWithItsStore`, it takes 3.3 to 3.6 s: the time until the next request, 1 s until that is suspected, and 2.25 s for the tests.
 A shorter test for a site without open journals was rejected. It would gain 1 s, and would keep excluding a distant store whose nodes are stopped.

@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,16 @@ func TestScenarioBackupsContinueAfterRestoresAndAMoveOfEveryReplica(t *testing.T
 		c.LoseConfigStore(0)
 		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 		makeGroupMoveScript(false)(c)
+		// The original replicas now replace their copies in turn, which can get a node sealed during a backup.
+		c.requireWithin(progressTimeout, checkProgress, func() string {
+			if slices.ContainsFunc(c.Replicas, func(r *Replica) bool { return r.IsRunning() && !r.isCompleteMember() }) {
+				return "a replacement continues"
+			}
+			if len(c.GetState().ListOpenJournals()) < len(c.Nodes) {
+				return "a node has not rejoined"
+			}
+			return ""
+		})
 		c.WaitUntilServing()
 		if !isAcknowledged || !c.BackUpData() {
 			c.Fail(checkBackup, "a backup failed; isAcknowledged=%v for the first", isAcknowledged)

@@ -73,7 +73,9 @@ func TestScenarioTwoStores(t *testing.T) {
 			c.Fail("nothing waits for the store", "the release took %v, and a write %v", elapsed, stall)
 		}
 		c.WaitForStore(failing, cluster.StoreSynchronized)
-		garbage := slices.DeleteFunc(listTreeObjects(failing), func(info objectstore.ObjectInfo) bool { return len(other.ListObjects(info.Name)) > 0 })
+		garbage := listTreeObjects(failing)
+		c.Sleep(100 * time.Millisecond) // A running upload can have reached only this store.
+		garbage = slices.DeleteFunc(garbage, func(info objectstore.ObjectInfo) bool { return len(other.ListObjects(info.Name)) > 0 })
 		if len(garbage) == 0 {
 			c.Fail(checkReclamation, "no object was collected during the outage")
 		}
