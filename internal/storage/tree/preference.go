@@ -3,30 +3,40 @@ package tree
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
 
+const (
+	// A step copies the same times of up to maxPreferredStreams, and at least minPreferredPoints of the densest of them.
+	maxPreferredStreams = 1024
+	minPreferredPoints  = 256
+	preferredPointBytes = 16
+)
+
 // Preference copies the points of a run to another run, in the steps of an Undo. Each step reads the root
 // on top of which it is flushed, so it copies no point that a deletion or an ordinary write has removed.
+// A step covers the same times in all streams, so that each root has whole frames of one run.
 type Preference struct {
 	// PointCount is the number of points in the steps so far.
 	PointCount  uint64
 	store       *Store
 	run, copyID series.RunID
 	intervals   []series.Interval
-	// ids has the unfinished streams. The first continues at the time start of intervals[intervalIndex].
-	ids           []series.StreamID
-	intervalIndex int
-	start         int64
+	// ids has the unfinished streams. The first maxPreferredStreams continue at the time start.
+	ids   []series.StreamID
+	start int64
 }
 
 // PlanPreference returns the Preference that copies run to copyID in intervals of ids, which share a range.
 func (s *Store) PlanPreference(ids []series.StreamID, intervals []series.Interval, run, copyID series.RunID) *Preference {
-	return &Preference{store: s, run: run, copyID: copyID, intervals: intervals, ids: ids, start: series.MinTime}
+	return &Preference{store: s, run: run, copyID: copyID, intervals: intervalset.Merge(slices.Clone(intervals)), ids: ids, start: series.MinTime}
 }
 
 // IsFinished reports whether no step remains.
@@ -37,52 +47,58 @@ func (p *Preference) PrepareStep(ctx context.Context, root []byte, maxBytes int)
 	if err := RequireApplied(root); err != nil {
 		return UndoStep{}, err
 	}
-	step, startTime := UndoStep{Deltas: map[series.StreamID][]memtable.Delta{}}, p.store.Scheduler.Now()
-	for ; !p.IsFinished(); p.ids, p.intervalIndex = p.ids[1:], 0 {
-		var buffer memtable.Buffer
-		err := p.copyStream(ctx, root, &buffer, func() bool {
-			return buffer.SizeBytes() >= maxBytes || p.store.Scheduler.Since(startTime) >= stepInterval
-		})
-		if maxBytes -= buffer.SizeBytes(); !buffer.IsEmpty() {
-			step.Deltas[p.ids[0]] = append(step.Deltas[p.ids[0]], buffer.Take())
+	ids, deadline := p.ids[:min(len(p.ids), maxPreferredStreams)], p.store.Scheduler.Now().Add(stepInterval)
+	copies, ends := make([]series.Points, len(ids)), make([]int64, len(ids))
+	err := p.store.Scheduler.ForEach(ctx, len(ids), maxFlushReads, func(ctx context.Context, index int) (err error) {
+		copies[index], ends[index], err = p.readRun(ctx, root, ids[index], max(maxBytes/preferredPointBytes/len(ids), minPreferredPoints), deadline)
+		return err
+	})
+	if err != nil {
+		return UndoStep{}, err
+	}
+	step, end := UndoStep{Deltas: map[series.StreamID][]memtable.Delta{}}, slices.Min(append(ends, series.EndOfTime))
+	for index, points := range copies {
+		if count, _ := slices.BinarySearch(points.Times, end); count > 0 {
+			var buffer memtable.Buffer
+			buffer.AppendRun(p.copyID, points.Times[:count], points.Values[:count])
+			step.Deltas[ids[index]], p.PointCount = append(step.Deltas[ids[index]], buffer.Take()), p.PointCount+uint64(count)
 		}
-		if errors.Is(err, treeread.ErrStopped) {
-			break
-		} else if err != nil {
-			return UndoStep{}, err
-		}
+	}
+	if p.start = end; end == series.EndOfTime {
+		p.ids, p.start = p.ids[len(ids):], series.MinTime
 	}
 	return step, nil
 }
 
-// copyStream continues with p.ids[0]. It returns treeread.ErrStopped, after some progress, once isFull returns true.
-func (p *Preference) copyStream(ctx context.Context, root []byte, buffer *memtable.Buffer, isFull func() bool) error {
-	reader, err := p.store.OpenStream(ctx, treeread.RangeState{Root: root}, p.ids[0])
+// readRun returns the points of p.run from p.start to end. After some progress, it stops at maxCount points or at deadline. Otherwise end is series.EndOfTime.
+func (p *Preference) readRun(ctx context.Context, root []byte, id series.StreamID, maxCount int, deadline time.Time) (points series.Points, end int64, _ error) {
+	reader, err := p.store.OpenStream(ctx, treeread.RangeState{Root: root}, id)
 	if series.HasCode(err, series.CodeNotFound) {
-		reader = p.store.OpenEmptyStream()
+		return points, series.EndOfTime, nil
 	} else if err != nil {
-		return err
+		return points, end, err
 	}
-	var points series.Points
-	for p.intervalIndex < len(p.intervals) {
-		remaining := p.intervals[p.intervalIndex]
-		remaining.Start = max(remaining.Start, p.start)
-		err := reader.RawVersions(ctx, remaining, func(versions multirun.Points) error {
-			points = points.Slice(0, 0)
+	remaining := intervalset.Clip(slices.Clone(p.intervals), series.Interval{Start: p.start, End: series.EndOfTime})
+	for index, interval := range remaining {
+		if index > 0 && p.store.Scheduler.Now().After(deadline) {
+			return points, interval.Start, nil
+		}
+		err := reader.RawVersions(ctx, interval, func(versions multirun.Points) error {
 			versions.AppendRunTo(&points, p.run)
-			buffer.AppendRun(p.copyID, points.Times, points.Values)
-			p.PointCount += uint64(len(points.Times))
-			if p.start = versions.Times[len(versions.Times)-1] + 1; isFull() {
+			if end = versions.Times[len(versions.Times)-1] + 1; len(points.Times) > maxCount {
+				end = points.Times[maxCount]
+				points = series.Points{Times: slices.Clone(points.Times[:maxCount]), Values: slices.Clone(points.Values[:maxCount])}
+				return treeread.ErrStopped
+			} else if p.store.Scheduler.Now().After(deadline) {
 				return treeread.ErrStopped
 			}
 			return nil
 		})
-		if err != nil {
-			return err
-		}
-		if p.intervalIndex, p.start = p.intervalIndex+1, series.MinTime; isFull() && p.intervalIndex < len(p.intervals) {
-			return treeread.ErrStopped
+		if errors.Is(err, treeread.ErrStopped) {
+			return points, end, nil
+		} else if err != nil {
+			return points, end, err
 		}
 	}
-	return nil
+	return points, series.EndOfTime, nil
 }

@@ -161,7 +161,7 @@ func TestPreferenceCopiesWhatEachStepFinds(t *testing.T) {
 		}
 	})
 	require.Greater(t, stepCount, 10)
-	require.EqualValues(t, 4495+2*2500, preference.PointCount)
+	require.EqualValues(t, 4495+2*2500+minPreferredPoints, preference.PointCount, "the first step precedes the deletion")
 	for index, expectedCount := range []int{4495 + 2500, 2500} {
 		var copied series.Points
 		require.NoError(t, r.openStream(testIDs[index]).RawVersions(t.Context(), series.AllTime, func(versions multirun.Points) error {
@@ -170,6 +170,28 @@ func TestPreferenceCopiesWhatEachStepFinds(t *testing.T) {
 		}))
 		require.Equal(t, slices.Repeat([]float64{2}, expectedCount), copied.Values)
 	}
+}
+
+func TestEachStepOfAPreferenceKeepsFramesWhole(t *testing.T) {
+	r := newTestRange(t, defaultShape)
+	r.checksVersions = true
+	for _, id := range testIDs[:2] {
+		r.writeRun(id, testRuns[2], makeRun(0, 1, 2000, func(int) float64 { return 1 }))
+		r.writeRun(id, testRuns[3], makeRun(0, 1, 2000, func(int) float64 { return 2 }))
+	}
+	r.flush(Maintenance{})
+	var copies [2]series.Points
+	r.flushAllSteps(r.store.PlanPreference(testIDs[:2], []series.Interval{series.AllTime}, testRuns[3], testRuns[1]), 1, func() {
+		copies = [2]series.Points{}
+		for index := range copies {
+			require.NoError(t, r.openStream(testIDs[index]).RawVersions(t.Context(), series.AllTime, func(versions multirun.Points) error {
+				versions.AppendRunTo(&copies[index], testRuns[1])
+				return nil
+			}))
+		}
+		require.True(t, slices.Equal(copies[0].Times, copies[1].Times), "the streams have %d and %d copies", len(copies[0].Times), len(copies[1].Times))
+	})
+	require.Len(t, copies[0].Times, 2000)
 }
 
 func TestKnownIssueUnboundedVersionsOfOneTime(t *testing.T) {
