@@ -115,16 +115,17 @@ func (f *flush) recordFormerTags(update *RangeUpdate, stored []treeformat.Former
 	return compactFormerTags(tags, maxFormerTags), err
 }
 
-// compactFormerTags removes duplicates, and replaces the older tags of a stream that has more than maxCount by wildcards.
+// compactFormerTags removes duplicates, and replaces the older tags of a stream that has more than maxCount by wildcards. Names are counted separately.
 func compactFormerTags(tags []treeformat.FormerTag, maxCount int) (selected []treeformat.FormerTag) {
 	type patternKind struct {
 		id         series.StreamID
 		widerCount int
+		isName     bool
 	}
 	isSelected, counts := map[treeformat.StreamTag]bool{}, map[patternKind]int{}
 	for _, former := range slices.Backward(tags) {
 		for patterns := former.ListPatterns(); !isSelected[patterns[0]]; patterns = patterns[1:] {
-			if kind := (patternKind{former.ID, len(patterns) - 1}); counts[kind] < maxCount {
+			if kind := (patternKind{former.ID, len(patterns) - 1, patterns[0].Key == treeformat.NameKey}); counts[kind] < maxCount {
 				isSelected[patterns[0]] = true
 				counts[kind]++
 				selected = append(selected, treeformat.FormerTag{StreamTag: patterns[0], Version: former.Version})

@@ -10,6 +10,7 @@ A subscription also assumed that no hidden stream can share a derived ID, so it 
 **Fix.** `SelectDeletedStreams` decides by every name that the ID has had since the snapshot or the cursor, and reports the deletion under one that the caller selects and may see.
 `changes` also reads the name in its snapshot. A subscription treats each ID in the cluster's [set of own IDs](../../decisions/owner-compares-names.md) as possibly shared.
 
-**Limit.** A range remembers 97 former names and tags of a deleted ID. A subscription with prefixes misses a deletion whose name later streams with that ID have displaced.
+**Limit.** A range remembers 97 former names and tags of a deleted ID. A subscription with prefixes missed a deletion whose name later streams with that ID had displaced.
+Tags no longer displace names. After over 97 names, it receives the deletion with only the ID, which reveals that much of a hidden stream. Ending its cursor instead would have let any token that can delete end those of all others.
 
-**Tests.** `TestReusedIDHidesNoDeletion`, `TestReusedIDRevealsNoHiddenPoint/DerivedID`, and the part `ReusedID` of `TestTokens`.
+**Tests.** `TestReusedIDHidesNoDeletion`, `TestManySuccessorsHideNoDeletion`, `TestReusedIDRevealsNoHiddenPoint/DerivedID`, and the part `ReusedID` of `TestTokens`.

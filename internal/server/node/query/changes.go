@@ -67,7 +67,7 @@ func (s *service) listDeletedStreams(
 	if state, err = state.LoadIdentities(ctx); err != nil {
 		return nil, err
 	}
-	deleted, err := s.store.SelectDeletedStreams(ctx, state, version, func(stream series.Stream) bool {
+	deleted, err := s.store.SelectDeletedStreams(ctx, state, version, nil, func(stream series.Stream) bool {
 		stream.Tags = request.Tags
 		return stream.Name != "" && isMatch(stream)
 	})

@@ -119,7 +119,7 @@ func (r restrictedSource) wasVisible(ctx context.Context, target treeread.Target
 	if err != nil {
 		return false, err
 	}
-	deleted, err := r.service.store.SelectDeletedStreams(ctx, state, since, func(stream series.Stream) bool {
+	deleted, err := r.service.store.SelectDeletedStreams(ctx, state, since, nil, func(stream series.Stream) bool {
 		return stream.ID == target.ID && r.prefixes.Contains(stream.Name)
 	})
 	return len(deleted) > 0, err

@@ -76,6 +76,9 @@ func (s *session) listDeletedStreams(
 		return byID[stream.ID] == nil && s.selection.prefixes.Contains(stream.Name)
 	}
 	deleted, err := s.Trees.SelectDeletedStreams(ctx, state, since,
+		func(id series.StreamID) bool {
+			return byID[id] == nil && (len(s.selection.ids) == 0 || s.selection.ids[id])
+		},
 		func(stream series.Stream) bool { return isCandidate(stream) && s.selection.matchesName(stream) },
 		// The other names of its ID may be unknown.
 		func(stream series.Stream) bool {

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +92,35 @@ func TestReusedIDHidesNoDeletion(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The successors differ in a tag, or in their names, of which the range then forgets the first.
+func TestManySuccessorsHideNoDeletion(t *testing.T) {
+	for nameCount, expectedName := range map[int]string{1: movedStream.Name, 2 * series.MaxTagCount: ""} {
+		runWithRange(t, func(t *testing.T, r *testRange) {
+			prefix, _, _ := strings.Cut(movedStream.Name, "a")
+			m := r.newMirror(series.StreamFilter{Prefix: prefix})
+			m.caller.Prefixes = security.Prefixes{prefix}
+			r.write(movedStream, 0, 3, 1)
+			m.receiveAll()
+			previous := movedStream
+			for index := range 2 * series.MaxTagCount {
+				r.deleteStreamWithMark(previous)
+				previous = series.Stream{ID: movedStream.ID, Name: fmt.Sprint("other/", index%nameCount), Tags: map[string]string{"index": fmt.Sprint(index)}}
+				r.write(previous, 0, 3, 2)
+				r.beginFlush()()
+			}
+			r.forceCatchUps()
+			var received []series.Change
+			m.receiveUntil(func(change series.Change) bool {
+				if received = append(received, change); len(received) == 1 {
+					r.write(previous, 3, 6, 2)
+				}
+				return false
+			})
+			require.Equal(t, []series.Change{{Kind: series.StreamDeleted, Streams: []series.Stream{{ID: movedStream.ID, Name: expectedName}}, Interval: series.AllTime}}, received)
+		})
 	}
 }
 
