@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
@@ -35,19 +36,62 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 		statuses := slices.DeleteFunc(describeStreams(device, config, names), func(stream series.Stream) bool {
 			return stream.Tags["kind"] != "status" || !unowned[stream.Tags["station"]]
 		})
+		statuses = append(statuses, listFormerStatuses(device, config, names, unowned)...)
 		stored, err := r.claimStreams(ctx, statuses)
 		if err != nil {
 			return nil, err
 		}
 		r.mutex.Lock()
 		for index, status := range statuses {
-			path, owner := device.Name+"/"+status.Tags["station"], status.Tags["id_code"]
+			name, owner := status.Tags["station"], status.Tags["id_code"]
 			if stored[index] != nil {
 				owner = cmp.Or(stored[index].Tags["id_code"], owner)
 			}
+			if name == "" {
+				name = strings.TrimSuffix(strings.TrimPrefix(status.Name, getStreamPrefix(device)), "/status")
+			}
+			if owner == "" {
+				continue
+			}
+			path := device.Name + "/" + name
 			r.owners[path], r.needsSave = cmp.Or(r.owners[path], owner), true
 		}
 		r.mutex.Unlock()
+	}
+}
+
+// listFormerStatuses returns, without tags, the status stream of the name that follows each one of unowned. It shows whether a station has had a duplicate.
+func listFormerStatuses(device series.Stream, config *c37118.Config, names []string, unowned map[string]bool) (statuses []series.Stream) {
+	isListed := map[string]bool{}
+	for _, name := range names {
+		isListed[name] = true
+	}
+	for index, name := range names {
+		base := getBaseName(config.Stations[index])
+		number, _ := strconv.Atoi(strings.TrimPrefix(name[len(base):], "#"))
+		if next := formatStationName(base, max(number, 1)+1); unowned[name] && !isListed[next] {
+			statuses, isListed[next] = append(statuses, series.Named(getStreamPrefix(device)+next+"/status")), true
+		}
+	}
+	return statuses
+}
+
+func formatStationName(base string, number int) string {
+	if number == 1 {
+		return base
+	}
+	return base + "#" + strconv.Itoa(number)
+}
+
+// countOwnedNames returns how many of the known names of base belong to idCode, apart from those in baseNames. It requires the mutex.
+func (r *Resolver) countOwnedNames(deviceName, base, idCode string, baseNames map[string]bool) (count int) {
+	for number := 1; ; number++ {
+		name := formatStationName(base, number)
+		if owner := r.owners[deviceName+"/"+name]; owner == "" {
+			return count
+		} else if owner == idCode && (number == 1 || !baseNames[name]) {
+			count++
+		}
 	}
 }
 
@@ -57,8 +101,22 @@ func (r *Resolver) proposeStationNames(deviceName string, stations []c37118.Stat
 	defer r.mutex.Unlock()
 	unowned = map[string]bool{}
 	isAssigned, qualifiedNames := map[string]bool{}, nameSet{}
+	type identity struct {
+		base   string
+		idCode uint16
+	}
+	totals, positions, baseNames := map[identity]int{}, map[identity]int{}, map[string]bool{}
+	for _, station := range stations {
+		totals[identity{getBaseName(station), station.IDCode}]++
+		baseNames[getBaseName(station)] = true
+	}
 	for _, station := range stations {
 		base, idCode := getBaseName(station), strconv.Itoa(int(station.IDCode))
+		// Only their positions identify equal stations, and a configuration does not say which one was removed.
+		if key := (identity{base, station.IDCode}); r.countOwnedNames(deviceName, base, idCode, baseNames) > totals[key] {
+			positions[key]++
+			base = fmt.Sprintf("%s#%dof%d", base, positions[key], totals[key])
+		}
 		name := base
 		for number := 2; ; number++ {
 			owner := r.owners[deviceName+"/"+name]
@@ -72,7 +130,7 @@ func (r *Resolver) proposeStationNames(deviceName string, stations []c37118.Stat
 				}
 				break
 			}
-			name = base + "#" + strconv.Itoa(number)
+			name = formatStationName(base, number)
 		}
 		names, isAssigned[name] = append(names, name), true
 	}

@@ -62,3 +62,12 @@ func TestStationsWithEqualIDCodesOrNumberedNamesGetDistinctNames(t *testing.T) {
 	}
 	require.Equal(t, append(numbered, "A", "A#8", "A#2#2"), assignFirstNames(t, config))
 }
+
+func TestRemainingOneOfTwoEqualStationsContinuesNeithersStreams(t *testing.T) {
+	catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+	both := []string{"site/PMU/status", "site/PMU#2/status"}
+	require.Equal(t, both, catalog.collect(t, directory, buildStations(7, 7), "status"))
+	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, directory, buildStations(7), "status"))
+	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, newDirectory(t, nil), buildStations(7), "status"), "another collector")
+	require.Equal(t, both, catalog.collect(t, newDirectory(t, nil), buildStations(7, 7), "status"))
+}

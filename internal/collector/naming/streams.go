@@ -16,10 +16,7 @@ import (
 // describeStreams returns a stream for the time quality, and then one for each
 // value of config.AppendValues. Their names and tags extend those of device.
 func describeStreams(device series.Stream, config *c37118.Config, stationNames []string) []series.Stream {
-	prefix := device.Name + "/" // A slash at the end of the name stays, as in earlier releases.
-	if strings.HasSuffix(device.Name, series.KeySeparator) {
-		prefix = device.Name
-	}
+	prefix := getStreamPrefix(device)
 	deviceTags := mergeTags(device.Tags, "device", device.Name, "rate", formatRate(config.DataRate))
 	streams := []series.Stream{newStream(prefix+"time_quality", mergeTags(deviceTags, "kind", "time_quality"))}
 	for index, name := range stationNames {
@@ -29,6 +26,13 @@ func describeStreams(device series.Stream, config *c37118.Config, stationNames [
 		streams = appendStationStreams(streams, prefix+name+"/", tags, station)
 	}
 	return streams
+}
+
+func getStreamPrefix(device series.Stream) string {
+	if strings.HasSuffix(device.Name, series.KeySeparator) {
+		return device.Name
+	}
+	return device.Name + "/" // A slash at the end of the name stays, as in earlier releases.
 }
 
 func appendStationStreams(streams []series.Stream, prefix string, stationTags map[string]string, station *c37118.Station) []series.Stream {
