@@ -13,7 +13,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // expiryFixture has an hour that is three days old, and whose samples are a second apart.
@@ -59,7 +58,7 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("GoClientReportsExpiry", f.testGoClientReportsExpiry)
 	t.Run("TaggedStatusStreamKeepsWords", f.testTaggedStatusStreamKeepsWords)
 	t.Run("MissingWordsWarn", f.testMissingWordsWarn)
-	t.Run("KnownIssueMissingWordsWithoutAWarning", f.testMissingWordsWithoutAWarning)
+	t.Run("MissingWordsAmongOthers", f.testMissingWordsAmongOthers)
 	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
 }
 
@@ -170,12 +169,12 @@ func (f *expiryFixture) testMissingWordsWarn(t *testing.T) {
 	}
 }
 
-// testMissingWordsWithoutAWarning has a sample without a word between two that have one. A future time counts as the last minute, however slow the test is.
-func (f *expiryFixture) testMissingWordsWithoutAWarning(t *testing.T) {
+// testMissingWordsAmongOthers has a sample without a word between two that have one. A future time counts as the last minute, however slow the test is.
+func (f *expiryFixture) testMissingWordsAmongOthers(t *testing.T) {
 	for name, test := range map[string]struct {
 		start       int64
 		wordOffsets []int64
-	}{"recent": {time.Now().Add(time.Hour).UnixNano(), []int64{0, 2}}, "unpaired": {f.hour.Start, []int64{0, 2, 3}}} {
+	}{"recent": {time.Now().Add(time.Hour).UnixNano(), []int64{0, 2}}, "unpaired": {f.hour.Start, []int64{0, 2, 3}}, "more": {f.hour.Start, []int64{0, 2, 3, 4}}} {
 		words := series.Points{Values: make([]float64, len(test.wordOffsets))}
 		for _, offset := range test.wordOffsets {
 			words.Times = append(words.Times, test.start+offset)
@@ -183,13 +182,9 @@ func (f *expiryFixture) testMissingWordsWithoutAWarning(t *testing.T) {
 		samples := series.Points{Times: []int64{test.start, test.start + 1, test.start + 2}, Values: []float64{7200, 0, 7200}}
 		require.NoError(t, f.writeRun(t.Context(), []series.Stream{series.Named(name + "/status")}, words))
 		require.NoError(t, f.writeRun(t.Context(), []series.Stream{series.Named(name + "/V")}, samples))
-		code, warnings, body := f.get("windows?width=1h&stream=%s/V&start=%d&end=%d", name, test.start, test.start+4)
+		code, warnings, body := f.get("windows?width=1h&stream=%s/V&start=%d&end=%d", name, test.start, test.start+5)
 		require.Equal(t, 200, code, body)
-		var err error
-		if !strings.Contains(warnings, "has no status words") {
-			err = fmt.Errorf("%s: no warning of the missing word: %s", name, body)
-		}
-		expectedfailure.RequireFailure(t, err, "no warning of the missing word")
+		require.Contains(t, warnings, "has no status words", name)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, interval series.Interval) (warnings []series.Warning, _ error) {
 	scheduler := r.Source.GetScheduler()
 	liveStart := scheduler.Now().Add(-maxLiveAge).UnixNano()
-	earlier := series.Interval{Start: interval.Start, End: min(interval.End, liveStart)}
+	requested := interval
 	if r.Resampling != nil {
 		interval = r.Resampling.addMargins(interval)
 	}
@@ -37,10 +37,6 @@ func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, 
 				inputs, ids = append(inputs, input), append(ids, input.stream.ID, input.status.ID)
 			}
 		}
-	}
-	warnings, err := r.findMissingWords(ctx, filtered, earlier)
-	if err != nil {
-		return nil, err
 	}
 	ends := map[series.StreamID]int64{}
 	if err := r.fetchEnds(ctx, ids, ends); err != nil {
@@ -69,6 +65,15 @@ func (r Reader) WaitForStatusWords(ctx context.Context, quantities []*Quantity, 
 	}
 	for _, input := range inputs {
 		input.liveEnd = max(liveStart, requiredEnds[input.status.ID], ends[input.status.ID])
+	}
+	warnings, err := r.findMissingWords(ctx, filtered, requested, func(checked *input) int64 { // Later samples and words may be on their way.
+		if requiredEnds[checked.status.ID] == 0 {
+			return liveStart
+		}
+		return max(liveStart, min(ends[checked.stream.ID], ends[checked.status.ID]))
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, status := range listStatusStreams(&Quantity{inputs: inputs}) {
 		if requiredEnd, isLive := requiredEnds[status.ID]; isLive && ends[status.ID] < requiredEnd {

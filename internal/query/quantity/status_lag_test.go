@@ -2,6 +2,8 @@ package quantity
 
 import (
 	"context"
+	"fmt"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,11 +30,6 @@ func (s laggingSource) Ends(_ context.Context, ids []series.StreamID) (ends []in
 	return ends, nil
 }
 
-// WindowsMany is called only for the times before the last minute, which have no points.
-func (laggingSource) WindowsMany(_ context.Context, ids []series.StreamID, _ series.Interval, _ time.Duration) ([][]series.Window, error) {
-	return make([][]series.Window, len(ids)), nil
-}
-
 func TestLiveScanWaitsForStatusWords(t *testing.T) {
 	for lag, expectedWait := range map[time.Duration]time.Duration{3 * time.Millisecond: 2 * statusPollInterval, time.Second: statusTimeout, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {
@@ -50,5 +47,22 @@ func TestLiveScanWaitsForStatusWords(t *testing.T) {
 			require.Equal(t, now+1, q.LimitInterval(series.AllTime).End)
 			require.Equal(t, []float64{60}, collectColumns(t, reader, series.AllTime, q)[0].Values)
 		})
+	}
+}
+
+// The names give IDs on both sides of that of the status stream.
+func TestWarningCountsSamplesWithoutWordsAndNoWordsWithoutSamples(t *testing.T) {
+	for index := range 8 {
+		name := fmt.Sprint("V", index)
+		for lastTime, expectedCount := range map[int64]int{4: 0, 5: 1} {
+			source := newEmptySource(10)
+			source.addStream(name, nil, map[int64]float64{1: 60, lastTime: 60})
+			source.addStream("status", nil, map[int64]float64{1: 0, 2: 0, 3: 0, 4: 0, 6: 0})
+			reader, q := Reader{Source: source, StatusMask: series.BadStatusMask}, parseQuantity(t, source, strconv.Quote(name))
+			warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 10})
+			require.NoError(t, err)
+			require.Len(t, warnings, expectedCount, name)
+			require.True(t, expectedCount == 0 || warnings[0].Count == 1, warnings)
+		}
 	}
 }
