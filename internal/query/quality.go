@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// An omitted end is qualityDelay ago, because the newest frames may be on their way. An omitted start is qualityDuration before the end.
+	// An omitted or future end is qualityDelay ago, because the newest frames may be on their way. An omitted start is qualityDuration before the end.
 	qualityDelay    = 5 * time.Second
 	qualityDuration = 10 * time.Minute
 	// By default, a stream has stopped after stoppedPeriodCount periods, and at least minStoppedAfter.
@@ -37,8 +37,10 @@ func (e *Executor) CheckQuality(ctx context.Context, plan *Plan, check series.Qu
 		return nil, err
 	}
 	interval := plan.Bounds.Interval
-	if plan.Bounds.OmitsEnd {
-		interval.End = max(e.Reader.GetScheduler().Now().Add(-qualityDelay).UnixNano(), interval.Start)
+	if now := e.Reader.GetScheduler().Now(); plan.Bounds.OmitsEnd || interval.End > now.UnixNano() && interval.Start < now.UnixNano() {
+		interval.End = max(now.Add(-qualityDelay).UnixNano(), interval.Start)
+	} else if interval.End > now.UnixNano() {
+		return nil, invalidf("start=%d is in the future, where no point is due yet", interval.Start)
 	}
 	if plan.Bounds.OmitsStart {
 		interval.Start = max(interval.End, series.MinTime+int64(qualityDuration)) - int64(qualityDuration)

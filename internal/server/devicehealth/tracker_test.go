@@ -242,3 +242,13 @@ func BenchmarkFleet(b *testing.B) {
 		}
 	})
 }
+
+func TestDeviceWithoutFramesHasNoLatencyAndMissesAll(t *testing.T) {
+	for _, device := range buildReport("A", "a", "silent", "b", "never_connected", "c", "ok").Devices {
+		for _, isCollectorDown := range []bool{false, true} {
+			health, hasFrames := observation{device, isCollectorDown}.describe(), device.State == "ok" && !isCollectorDown
+			require.Equal(t, hasFrames, health.Latency != nil)
+			require.Equal(t, hasFrames, health.MissingFraction < 1)
+		}
+	}
+}

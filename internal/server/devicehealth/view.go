@@ -143,5 +143,9 @@ func (o observation) describe() series.DeviceHealth {
 		health.Latency, health.Detail = o.report.Latency, o.report.Detail
 		health.MissingFraction, health.FlaggedFraction = o.report.MissingFraction, o.report.FlaggedFraction
 	}
+	// A collector counts missing frames only when a later one arrives, and keeps the latency of the last.
+	if health.State == series.DeviceSilent || health.State == series.DeviceNeverConnected {
+		health.Latency, health.MissingFraction = nil, 1
+	}
 	return health
 }
