@@ -40,6 +40,26 @@ func TestLargeReplyIsStreamedAndHasItsLateWarningsInTrailers(t *testing.T) {
 	require.Greater(t, size, int64(maxDelayedBytes))
 	require.Contains(t, response.Trailer.Get("Phasordb-Warning"), "omits 7 times")
 	require.Equal(t, "1", response.Trailer.Get("Phasordb-Warning-Count"))
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.url+"/v1/raw?format=csv&quantity="+url.QueryEscape(`"a" + "b"`), nil)
+	require.NoError(t, err)
+	request.Header.Set("User-Agent", "Mozilla/5.0")
+	browserResponse, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer browserResponse.Body.Close()
+	require.Contains(t, browserResponse.Header.Get("Phasordb-Warning"), "omits 7 times", "a browser discards trailers")
+	require.Equal(t, size, browserResponse.ContentLength)
+}
+
+func TestHeadersHaveAWarningOfEachCode(t *testing.T) {
+	response := httptest.NewRecorder()
+	body := &replyBody{response: response}
+	for range 2 * maxWarningHeaders {
+		body.addWarning(series.Warning{Code: series.WarningBadStatus, Message: "omitted"})
+	}
+	body.addWarning(series.Warning{Code: series.WarningFlaggedSamples, Message: "included"})
+	require.Equal(t, []string{`"omitted"`, `"included"`, `"omitted"`, `"omitted"`, `"omitted"`}, response.Header().Values("Phasordb-Warning"))
+	require.Equal(t, "11", response.Header().Get("Phasordb-Warning-Count"))
 }
 
 func TestSlowReplyIsStreamedUnlessItIsComplete(t *testing.T) {

@@ -34,10 +34,13 @@ const (
 	// A stream parameter of 10 bytes leads to a cursor, a page and a record.
 	parameterSizeFactor = 32
 	// Proxies limit the size of a reply's header to as little as 4 KiB.
+	// A reply has more only for the first warning of each further code.
 	maxWarningHeaders = 5
 	// An incomplete reply waits for its warnings until its scan has run for maxWarningDelay, or until it has maxDelayedBytes.
 	maxWarningDelay = 10 * time.Second
 	maxDelayedBytes = 16 << 20
+	// A browser discards trailers, so its reply waits for any time, and up to maxBrowserDelayedBytes.
+	maxBrowserDelayedBytes = 1 << 30
 	// pendingWarningsMessage tells a client that ignores trailers that the result can omit more than the header reports.
 	pendingWarningsMessage = "the reply started before it was known whether it omits points, means or streams; " +
 		"its trailers have all warnings, as has the header of a smaller query"
@@ -61,7 +64,7 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 			return err
 		}
 
-		body := &replyBody{response: response, format: format, lease: memory.Required}
+		body := &replyBody{response: response, format: format, lease: memory.Required, isForBrowser: isBrowserRequest(request)}
 		defer body.spool.Release()
 		if !request.ProtoAtLeast(1, 1) {
 			body.holdReply() // HTTP/1.0 has no chunks, so only a length shows that a reply is incomplete.
@@ -83,6 +86,11 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 		}
 		return err
 	}
+}
+
+// isBrowserRequest uses the product token that all browsers send. They send Sec-Fetch-Mode only to secure origins.
+func isBrowserRequest(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Mozilla/")
 }
 
 func interruptConnection(response http.ResponseWriter) {
@@ -137,6 +145,7 @@ type replyBody struct {
 	response     http.ResponseWriter
 	format       table.Format
 	lease        *budget.Lease
+	isForBrowser bool
 	isStarted    bool
 	warningCount int
 	// isHeld says that the bytes enter spool, and that the header can still change.
@@ -146,8 +155,9 @@ type replyBody struct {
 	holdDeadline time.Time
 	// hasTrailers says that the reply has started before its warnings were known.
 	hasTrailers bool
-	// messages has the warning of conflicts, and the first maxWarningHeaders others.
-	messages []string
+	// firstWarnings has the first one of each code, and furtherMessages up to maxWarningHeaders others.
+	firstWarnings   []series.Warning
+	furtherMessages []string
 }
 
 // holdReply delays the reply until finishReply. It must precede the first write.
@@ -163,7 +173,7 @@ func (b *replyBody) holdForWarnings() {
 // startStreaming sends what is held of an incomplete reply.
 func (b *replyBody) startStreaming() error {
 	b.isHeld, b.hasTrailers = false, true
-	b.setWarningFields("", append([]string{pendingWarningsMessage}, b.messages...), b.warningCount+1)
+	b.setWarningFields("", append([]string{pendingWarningsMessage}, b.listMessages()...), b.warningCount+1)
 	return b.spool.CopyTo(b)
 }
 
@@ -174,7 +184,7 @@ func (b *replyBody) finishReply(buffer *bufio.Writer) error {
 		return err
 	}
 	if b.hasTrailers {
-		b.setWarningFields(http.TrailerPrefix, b.messages, b.warningCount)
+		b.setWarningFields(http.TrailerPrefix, b.listMessages(), b.warningCount)
 	}
 	if !b.isHeld {
 		return nil
@@ -186,20 +196,41 @@ func (b *replyBody) finishReply(buffer *bufio.Writer) error {
 
 func (b *replyBody) addWarning(warning series.Warning) {
 	b.warningCount++
-	if warning.Code == series.WarningConflicts || warning.Code == series.WarningExpired { // A query has at most one of each, and adds them late.
-		b.messages = slices.Insert(b.messages, 0, warning.Message)
-	} else if b.warningCount <= maxWarningHeaders {
-		b.messages = append(b.messages, warning.Message)
+	switch {
+	case slices.ContainsFunc(b.firstWarnings, func(first series.Warning) bool { return first.Code == warning.Code }):
+		if len(b.furtherMessages) < maxWarningHeaders {
+			b.furtherMessages = append(b.furtherMessages, warning.Message)
+		}
+	case warning.Code == series.WarningConflicts || warning.Code == series.WarningExpired: // Clients look for them in the first header.
+		b.firstWarnings = slices.Insert(b.firstWarnings, 0, warning)
+	default:
+		b.firstWarnings = append(b.firstWarnings, warning)
 	}
 	if !b.isStarted {
-		b.setWarningFields("", b.messages, b.warningCount)
+		b.setWarningFields("", b.listMessages(), b.warningCount)
 	}
+}
+
+// listMessages returns one of each code, so that many warnings of one kind hide no other.
+func (b *replyBody) listMessages() (messages []string) {
+	for _, warning := range b.firstWarnings {
+		messages = append(messages, warning.Message)
+	}
+	return append(messages, b.furtherMessages[:min(len(b.furtherMessages), max(0, maxWarningHeaders-len(messages)))]...)
+}
+
+// hasReachedHoldLimit reports whether a reply that is held only for its warnings must start.
+func (b *replyBody) hasReachedHoldLimit() bool {
+	if b.isForBrowser {
+		return b.spool.Size() >= maxBrowserDelayedBytes
+	}
+	return b.spool.Size() >= maxDelayedBytes || time.Now().After(b.holdDeadline)
 }
 
 // setWarningFields replaces the headers, or with http.TrailerPrefix the trailers, that report warnings.
 func (b *replyBody) setWarningFields(prefix string, messages []string, count int) {
 	var values []string
-	for _, message := range messages[:min(len(messages), maxWarningHeaders)] {
+	for _, message := range messages {
 		values = append(values, fmt.Sprintf("%+.256q", message))
 	}
 	b.response.Header()[prefix+"Phasordb-Warning"] = values
@@ -207,7 +238,7 @@ func (b *replyBody) setWarningFields(prefix string, messages []string, count int
 }
 
 func (b *replyBody) Write(data []byte) (int, error) {
-	if b.isHeld && !b.holdDeadline.IsZero() && (b.spool.Size() >= maxDelayedBytes || time.Now().After(b.holdDeadline)) {
+	if b.isHeld && !b.holdDeadline.IsZero() && b.hasReachedHoldLimit() {
 		if err := b.startStreaming(); err != nil {
 			return 0, err
 		}
