@@ -17,7 +17,7 @@ import (
 )
 
 // WithConflictObserver returns a Client that calls observe when a query of points has covered a time at which runs
-// have different values. That costs no further read. observe is called before the result is returned, possibly
+// have different values, instead of logging that. It costs no further read. observe is called before the result is returned, possibly
 // concurrently and repeatedly. The result shares the connections of c, and is closed with c.
 func (c *Client) WithConflictObserver(observe func(series.StreamID)) *Client {
 	view := *c
@@ -41,14 +41,14 @@ func (c *Client) HasConflicts(ctx context.Context, ids []series.StreamID, interv
 
 // ScanConflicts yields the result of Conflicts as ScanWindows does.
 func (c *Client) ScanConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[[]series.Conflict], error] {
-	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Conflict]], error) {
+	return scanWithWarnings(ctx, c, nil, interval, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Conflict]], error) {
 		return query.Result[Part[[]series.Conflict]]{Parts: executor.Reader.ScanConflicts(ctx, ids, interval)}, nil
 	})
 }
 
 // Conflicts returns, for each of ids and in time order, where runs have different values in interval.
 func (c *Client) Conflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([][]series.Conflict, error) {
-	return readUnexpired(c, interval.Start, func(c *Client) ([][]series.Conflict, error) {
+	return readUnexpired(c.WithConflictObserver(func(series.StreamID) {}), interval.Start, func(c *Client) ([][]series.Conflict, error) {
 		return source.CollectParts(c.ScanConflicts(ctx, ids, interval), len(ids))
 	})
 }

@@ -52,19 +52,31 @@ func scanResult[T any](ctx context.Context, run func(context.Context) (query.Res
 	}
 }
 
+// newWarningExecutor returns an executor that warns of expired data and of conflicts of ids in interval. CheckObservedConflicts must follow its query.
+func (c *Client) newWarningExecutor(ids []series.StreamID, interval series.Interval) (_ *query.Executor, takeWarnings func() []series.Warning) {
+	executor := c.NewExecutor()
+	if c.reader.Run != nil {
+		executor.WatchExpiry()
+	} else {
+		executor.WatchConflicts()
+		executor.WatchStreams(ids, interval)
+	}
+	return executor, executor.CollectWarnings()
+}
+
 // scanWithWarnings is scanResult, and adds each warning to the next part, or to an empty last one.
-func scanWithWarnings[T any](ctx context.Context, c *Client, run func(context.Context, *query.Executor) (query.Result[Part[T]], error),
+func scanWithWarnings[T any](ctx context.Context, c *Client, ids []series.StreamID, interval series.Interval,
+	run func(context.Context, *query.Executor) (query.Result[Part[T]], error),
 ) iter.Seq2[Part[T], error] {
 	return func(yield func(Part[T], error) bool) {
-		executor, lastIndex := c.NewExecutor(), 0
-		takeWarnings := executor.CollectWarnings()
-		executor.WatchExpiry()
+		executor, takeWarnings := c.newWarningExecutor(ids, interval)
+		lastIndex := 0
 		for part, err := range scanResult(ctx, func(ctx context.Context) (query.Result[Part[T]], error) { return run(ctx, executor) }) {
 			if part.Warnings, lastIndex = append(part.Warnings, takeWarnings()...), part.StreamIndex; !yield(part, err) || err != nil {
 				return
 			}
 		}
-		if err := executor.CheckExpiry(ctx); err != nil {
+		if err := executor.CheckObservedConflicts(ctx); err != nil {
 			yield(Part[T]{}, series.AsError(err))
 		} else if warnings := takeWarnings(); warnings != nil {
 			yield(Part[T]{StreamIndex: lastIndex, Warnings: warnings}, nil)

@@ -16,13 +16,12 @@ func (c *Client) FindEvents(ctx context.Context, ids []series.StreamID, interval
 	if search.Threshold.UsesStoredValues {
 		return nil, nil, series.Errorf(series.CodeInvalid, "UsesStoredValues=true, but events always use the calibrated values")
 	}
-	plan, executor := c.newPlan(ids, interval), c.NewExecutor()
+	plan := c.newPlan(ids, interval)
 	plan.Search = &search
-	takeWarnings := executor.CollectWarnings()
-	executor.WatchExpiry()
+	executor, takeWarnings := c.newWarningExecutor(ids, interval)
 	events, err := executor.FindEvents(ctx, plan)
 	if err == nil {
-		err = executor.CheckExpiry(ctx)
+		err = executor.CheckObservedConflicts(ctx)
 	}
 	return events, takeWarnings(), convertError(err)
 }
@@ -43,7 +42,7 @@ func (c *Client) ScanAggregates(ctx context.Context, ids []series.StreamID, inte
 	if plan.Tolerance = options.Tolerance; options.Width != 0 {
 		plan.Windows = &query.WindowRule{Width: options.Width}
 	}
-	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Aggregate]], error) {
+	return scanWithWarnings(ctx, c, ids, interval, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Aggregate]], error) {
 		result, err := executor.Aggregate(ctx, plan)
 		return query.Result[Part[[]series.Aggregate]]{Parts: func(yield func(Part[[]series.Aggregate], error) bool) {
 			result.Parts(func(rows []series.Aggregate, err error) bool { return yield(Part[[]series.Aggregate]{Data: rows}, err) })
@@ -55,13 +54,12 @@ func (c *Client) ScanAggregates(ctx context.Context, ids []series.StreamID, inte
 // that are not finite in it. The worst come first. A warning counts the streams whose rate is unknown.
 func (c *Client) CheckQuality(ctx context.Context, ids []series.StreamID, interval series.Interval, check series.QualityCheck,
 ) ([]series.QualityReport, []series.Warning, error) {
-	plan, executor := c.newPlan(ids, interval), c.NewExecutor()
+	plan := c.newPlan(ids, interval)
 	plan.Status.IsStrict = false
-	takeWarnings := executor.CollectWarnings()
-	executor.WatchExpiry()
+	executor, takeWarnings := c.newWarningExecutor(ids, interval)
 	reports, err := executor.CheckQuality(ctx, plan, check)
 	if err == nil {
-		err = executor.CheckExpiry(ctx)
+		err = executor.CheckObservedConflicts(ctx)
 	}
 	return reports, takeWarnings(), convertError(err)
 }

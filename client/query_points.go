@@ -49,9 +49,9 @@ func (c *Client) collectPoints(ctx context.Context, ids []series.StreamID, inter
 // ScanRaw yields the points of the first stream in time order, then those of
 // the second, and so on, in bounded memory. The points of a part are valid until
 // the next iteration. If the result is incomplete, the last element is an error.
-// If points have expired, an empty last part has that warning.
+// If points have expired or have conflicts, an empty last part has that warning.
 func (c *Client) ScanRaw(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[series.Points], error] {
-	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (query.Result[Part[series.Points]], error) {
+	return scanWithWarnings(ctx, c, ids, interval, func(ctx context.Context, executor *query.Executor) (query.Result[Part[series.Points]], error) {
 		if !c.omitsFlaggedPoints {
 			return query.Result[Part[series.Points]]{Parts: executor.Reader.ScanRaw(ctx, ids, interval)}, nil
 		}

@@ -48,7 +48,7 @@ func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interva
 	if c.reader.UsesArithmeticMeans {
 		plan.Windows.Mean = quantity.MeanArithmetic
 	}
-	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Window]], error) {
+	return scanWithWarnings(ctx, c, ids, interval, func(ctx context.Context, executor *query.Executor) (query.Result[Part[[]series.Window]], error) {
 		if c.keepsFlaggedSamples || c.reader.Run != nil {
 			executor.Reader.UsesStatistics = true
 			return query.Result[Part[[]series.Window]]{Parts: executor.Reader.ScanWindows(ctx, ids, interval, width)}, nil
@@ -100,7 +100,7 @@ func (c *Client) Excursions(ctx context.Context, ids []series.StreamID, interval
 // the warnings of its parts count the omitted samples, and name each stream that has no value to compare.
 func (c *Client) ScanExcursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold,
 ) iter.Seq2[Part[[]series.Excursion], error] {
-	return scanWithWarnings(ctx, c, func(ctx context.Context, executor *query.Executor) (result query.Result[Part[[]series.Excursion]], _ error) {
+	return scanWithWarnings(ctx, c, ids, interval, func(ctx context.Context, executor *query.Executor) (result query.Result[Part[[]series.Excursion]], _ error) {
 		if err := cmp.Or(interval.Validate(), threshold.Validate(), c.CheckCoverage(interval)); err != nil {
 			return result, err
 		} else if threshold.UsesStoredValues {

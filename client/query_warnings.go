@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"iter"
 	"log/slog"
 	"sync"
@@ -27,6 +28,11 @@ func logUncertainFlags(warning series.Warning) {
 	}
 }
 
+func logConflict(id series.StreamID) {
+	logWarning(series.Warning{Code: series.WarningConflicts, Message: fmt.Sprintf(
+		"conflicting values: the result has only the preferred version of some times of stream %s; Conflicts lists the others, and WithConflictObserver accepts them", id)})
+}
+
 // logPartWarnings yields parts, and calls logUncertainFlags for their warnings.
 func logPartWarnings[T any](parts iter.Seq2[Part[T], error]) iter.Seq2[Part[T], error] {
 	return func(yield func(Part[T], error) bool) {
@@ -42,8 +48,11 @@ func logPartWarnings[T any](parts iter.Seq2[Part[T], error]) iter.Seq2[Part[T], 
 }
 
 // readUnexpired calls read for a query from the time start on, whose result has no warnings. Unless c has an observer, it fails if that lacks expired data.
-// A query that names no time, with series.MinTime or series.EndOfTime, asks for the data that remains, so it only logs the expiry.
+// A query that names no time, with series.MinTime or series.EndOfTime, asks for the data that remains, so it only logs the expiry. It also logs conflicts.
 func readUnexpired[T any](c *Client, start int64, read func(*Client) (T, error)) (T, error) {
+	if c.reader.ObserveConflict == nil && c.reader.Run == nil {
+		c = c.WithConflictObserver(logConflict)
+	}
 	if c.reader.ObserveExpiry != nil {
 		result, err := read(c)
 		return result, convertError(err)

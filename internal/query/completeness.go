@@ -87,6 +87,6 @@ func (e *Executor) measureStreams(ctx context.Context, plan *Plan, streams []ser
 			return result, data, err
 		}
 	}
-	e.watchStreams(data.listInputIDs(), interval)
+	e.WatchStreams(data.listInputIDs(), interval)
 	return result, data, e.CheckObservedConflicts(ctx)
 }

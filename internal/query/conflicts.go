@@ -43,7 +43,8 @@ func (e *Executor) WatchConflicts() {
 	}
 }
 
-func (e *Executor) watchStreams(ids []series.StreamID, interval series.Interval) {
+// WatchStreams tells WatchConflicts what the result depends on. Queries with a Plan call it themselves.
+func (e *Executor) WatchStreams(ids []series.StreamID, interval series.Interval) {
 	if e.conflicts != nil {
 		e.conflicts.ids, e.conflicts.interval, e.conflicts.earlyCheck = ids, interval, nil
 	}
@@ -62,7 +63,7 @@ func (e *Executor) startConflictCheck(ctx context.Context, windowCount uint64) {
 // CheckObservedConflicts must follow the last read of the query.
 func (e *Executor) CheckObservedConflicts(ctx context.Context) error {
 	if e.conflicts == nil {
-		return nil
+		return e.CheckExpiry(ctx)
 	}
 	return e.checkConflicts(ctx, slices.DeleteFunc(slices.Clone(e.conflicts.ids), func(id series.StreamID) bool {
 		_, isObserved := e.conflicts.isObserved.Load(id)

@@ -59,7 +59,7 @@ func (e *Executor) checkScan(ctx context.Context, data *dataset) error {
 	}
 	if e.conflicts != nil {
 		e.conflicts.selectsRun = data.plan.Run != nil
-		e.watchStreams(data.listInputIDs(), data.reader.GetInputInterval(cmp.Or(data.widenedInterval, data.interval)))
+		e.WatchStreams(data.listInputIDs(), data.reader.GetInputInterval(cmp.Or(data.widenedInterval, data.interval)))
 		if data.plan.Search == nil && !data.plan.calibrates { // Their results are short, or computed before the first byte.
 			e.startConflictCheck(ctx, data.windowCount)
 		}

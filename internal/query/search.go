@@ -68,6 +68,7 @@ func (e *Executor) ScanExcursions(ctx context.Context, ids []series.StreamID, in
 ) iter.Seq2[series.Part[[]series.Excursion], error] {
 	return func(yield func(series.Part[[]series.Excursion], error) bool) {
 		search, warnings, err := quantity.NewStreamSearch(ctx, e.newQuantityReader(mask), ids, interval, threshold)
+		defer func(report func(series.Warning)) { e.ReportWarning = report }(e.ReportWarning) // The caller's checks follow the scan.
 		takeWarnings := e.CollectWarnings()
 		if err == nil {
 			search.MaxCount = maxCount

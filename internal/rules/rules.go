@@ -49,7 +49,13 @@ type Engine struct {
 
 // New plans rules, which are a result of LoadRules. It changes nothing. Only Run needs state.
 func New(ctx context.Context, connection *client.Client, rules []Rule, state *State, logger *slog.Logger) (_ *Engine, err error) {
-	e := &Engine{connection: connection, rules: rules, state: state, logger: logger, needsPlan: task.NewSignal()}
+	e := &Engine{rules: rules, state: state, logger: logger, needsPlan: task.NewSignal()}
+	conflictLog := &rate.Sometimes{Interval: time.Minute}
+	e.connection = connection.WithConflictObserver(func(id series.StreamID) {
+		conflictLog.Do(func() {
+			logger.Warn("an input has conflicting values, of which the rules use the preferred run", "example", id)
+		})
+	})
 	if e.firstPlan, err = buildPlan(ctx, connection, rules); err != nil {
 		return nil, err
 	}

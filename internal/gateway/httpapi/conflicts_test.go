@@ -5,6 +5,7 @@ package httpapi
 import (
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"strings"
 	"testing"
@@ -28,6 +29,16 @@ func (s *testServer) getFirstWarning(t *testing.T, query string) string {
 	return response.Header.Get("Phasordb-Warning")
 }
 
+func listWarningCodes[T any](t *testing.T, parts iter.Seq2[client.Part[T], error]) (codes []series.WarningCode) {
+	for part, err := range parts {
+		require.NoError(t, err)
+		for _, warning := range part.Warnings {
+			codes = append(codes, warning.Code)
+		}
+	}
+	return codes
+}
+
 func TestConflicts(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 2})
 	first, second := series.MakeRunID(1, 1), series.MakeRunID(2, 2)
@@ -47,6 +58,17 @@ func TestConflicts(t *testing.T) {
 		require.Contains(t, s.getFirstWarning(t, "latest?stream=pmu/f"), "conflicting values")
 		require.Empty(t, s.getFirstWarning(t, "earliest?stream=pmu/f"))
 		require.Contains(t, s.requireStatus(t, "GET /v1/excursions?prefix=pmu/&below=59.5", "", http.StatusOK), `"code":"conflicts"`)
+	})
+
+	t.Run("WarningOfTheGoClient", func(t *testing.T) {
+		ids := []series.StreamID{series.IDFromName("pmu/f")}
+		for end, expected := range map[int64][]series.WarningCode{4: nil, 5: {series.WarningConflicts}} {
+			interval, threshold := series.Interval{Start: 0, End: end}, series.Threshold{Value: 59.5}
+			require.Equal(t, expected, listWarningCodes(t, s.client.ScanRaw(t.Context(), ids, interval)))
+			require.Equal(t, expected, listWarningCodes(t, s.client.ScanWindows(t.Context(), ids, interval, 10)))
+			require.Equal(t, expected, listWarningCodes(t, s.client.ScanExcursions(t.Context(), ids, interval, threshold)))
+			require.Empty(t, listWarningCodes(t, s.client.WithRun(second).ScanRaw(t.Context(), ids, interval)))
+		}
 	})
 
 	t.Run("WarningOfIndirectInputs", func(t *testing.T) {
