@@ -13,19 +13,18 @@ import (
 
 // journalModel is one of 16 writers of a group. Its portions pass one disk in order.
 type journalModel struct {
-	loop       *virtual.Loop
-	scheduler  task.Scheduler
-	window     *Window
-	diskFreeAt time.Duration
+	loop               *virtual.Loop
+	scheduler          task.Scheduler
+	window             *Window
+	diskFreeAt         time.Duration
+	diskBytesPerSecond int64
 	// getCommitTime returns the time of the commit of a portion that has left the disk at writtenAt.
 	getCommitTime func(writtenAt time.Duration) time.Duration
 	pathDelay     time.Duration
 }
 
-const modelDiskBytesPerSecond = 200e6
-
 func newJournalModel(getCommitTime func(writtenAt time.Duration) time.Duration) *journalModel {
-	m := &journalModel{loop: virtual.NewLoop(1), getCommitTime: getCommitTime}
+	m := &journalModel{loop: virtual.NewLoop(1), diskBytesPerSecond: 200e6, getCommitTime: getCommitTime}
 	m.scheduler = m.loop.NewProcess("node").GetScheduler()
 	m.window = newTestWindow(m.scheduler, 16)
 	m.window.config.GetPathDelay = func() time.Duration { return m.pathDelay }
@@ -54,7 +53,7 @@ func (m *journalModel) startProducer(p modelProducer, onCommitted func(dueAt tim
 			for ; !ok; granted, ok = m.window.TryAcquire(f, p.sizeBytes) {
 				m.scheduler.Wait(context.Background(), f.MayProceed)
 			}
-			m.diskFreeAt = max(m.diskFreeAt, m.loop.Now()) + time.Duration(p.sizeBytes*int64(time.Second)/modelDiskBytesPerSecond)
+			m.diskFreeAt = max(m.diskFreeAt, m.loop.Now()) + time.Duration(p.sizeBytes*int64(time.Second)/m.diskBytesPerSecond)
 			m.scheduler.AfterFunc(m.getCommitTime(m.diskFreeAt)-m.loop.Now(), func() {
 				m.window.Release(granted)
 				onCommitted(dueAt)
@@ -111,6 +110,19 @@ func TestLiveFramesNeverWaitForTheWindowWhileCommitsAreUneven(t *testing.T) {
 	require.Less(t, m.measureMaxDelay(t, live, 0), 315*time.Millisecond)
 }
 
+func TestLiveFramesKeepUpAfterAnOpenConnectionBecomesMuchSlower(t *testing.T) {
+	const riseAt, longDelay = 2 * time.Second, 300 * time.Millisecond
+	live := largeProducer
+	live.isLive = true
+	m := newJournalModel(func(writtenAt time.Duration) time.Duration {
+		if writtenAt > riseAt {
+			return writtenAt + longDelay
+		}
+		return writtenAt + time.Millisecond
+	})
+	require.Less(t, m.measureMaxDelay(t, live, 0), longDelay+targetQueueDelay)
+}
+
 func TestBackfillKeepsItsRateAfterTheLossOfTheNearReplicas(t *testing.T) {
 	const lossAt, nearDelay, farDelay = 2 * time.Second, 6 * time.Millisecond, 50 * time.Millisecond
 	var m *journalModel
@@ -137,12 +149,15 @@ func TestBacklogDrainsWithinFewCommitsOnAnIdleJournal(t *testing.T) {
 
 func TestLiveProducerThatCatchesUpHardlyDelaysALightOne(t *testing.T) {
 	const commitTime = 2 * time.Millisecond
-	m := newJournalModel(makeFixedDelay(commitTime))
-	late := largeProducer
-	late.connectAt, late.isLive = 15*time.Second, true
-	m.startProducer(late, func(time.Duration) {})
-	light := modelProducer{sizeBytes: 500, period: 5 * time.Millisecond, endAt: late.endAt}
-	require.Less(t, m.measureMaxDelay(t, light, 0), commitTime+3*targetQueueDelay)
+	for _, diskBytesPerSecond := range []int64{200e6, 24e6} {
+		m := newJournalModel(makeFixedDelay(commitTime))
+		m.diskBytesPerSecond = diskBytesPerSecond
+		late := largeProducer
+		late.connectAt, late.isLive = 15*time.Second, true
+		m.startProducer(late, func(time.Duration) {})
+		light := modelProducer{sizeBytes: 500, period: 5 * time.Millisecond, endAt: late.endAt}
+		require.Less(t, m.measureMaxDelay(t, light, 0), commitTime+3*targetQueueDelay, "diskBytesPerSecond=%d", diskBytesPerSecond)
+	}
 }
 
 func TestLiveFramesAboveTheCapacityDoNotFillTheJournal(t *testing.T) {

@@ -16,9 +16,9 @@ const roundBytes = minAllowanceBytes / 2
 // The backlog of a takeover reaches a node whose window has had no reason to grow, and each step of that growth takes a commit.
 const resendAllowanceFactor = 8
 
-// Live frames keep their rate, so a small window would only move their queue to the producer. A flow may therefore have
-// the frames of liveAllowanceTime in flight. While the group can carry all live frames, those queue for less than that time.
-const liveAllowanceTime = 400 * time.Millisecond
+// Live frames keep their rate, so a small window would only move their queue to the producer. A flow may therefore have the frames
+// of the present commit delay in flight, whatever its cause. Those of targetQueueDelay and of catchUpFactor base delays drain its backlog.
+const catchUpFactor = 8
 
 // WindowConfig describes a Window.
 type WindowConfig struct {
@@ -47,8 +47,10 @@ type Window struct {
 	activeCount int64
 	waiting     list.List // Of *Flow.
 	// A round starts with the first grant after the end of the previous one.
-	isInRound bool
-	round     round
+	isInRound             bool
+	round                 round
+	roundStartedAt        time.Time
+	previousRoundDuration time.Duration
 }
 
 // Flow is a producer's use of a Window, whose mutex guards it.
@@ -97,20 +99,21 @@ func (w *Window) TryAcquire(f *Flow, sizeBytes int64) (granted Grant, ok bool) {
 		w.activeCount++
 	}
 	w.round.demandBytes = max(w.round.demandBytes, w.inFlightBytes+sizeBytes)
-	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(f, sizeBytes) && !w.fitsLiveAllowance(f, sizeBytes)
+	now := w.controller.scheduler.Now()
+	isExcess := f.inFlightBytes+sizeBytes > w.getShareBytes(f, sizeBytes) && !w.fitsLiveAllowance(now, f, sizeBytes)
 	if isExcess && !w.joinQueue(f, sizeBytes) {
 		w.round.hasWaitingFlow = true
 		return Grant{}, false
 	}
 
-	granted = Grant{flow: f, sizeBytes: sizeBytes, grantedAt: w.controller.scheduler.Now(), isExcess: isExcess, endsRound: !w.isInRound}
+	granted = Grant{flow: f, sizeBytes: sizeBytes, grantedAt: now, isExcess: isExcess, endsRound: !w.isInRound}
 	f.inFlightBytes += sizeBytes
 	w.inFlightBytes += sizeBytes
 	if isExcess {
 		w.excessCount++
 	}
 	if granted.endsRound {
-		w.isInRound = true
+		w.isInRound, w.roundStartedAt = true, now
 		w.round = round{minDelay: math.MaxInt64, earlierBytes: w.inFlightBytes - sizeBytes, demandBytes: w.inFlightBytes, hasWaitingFlow: w.waiting.Len() > 0}
 	}
 	w.leaveQueue(f)
@@ -153,10 +156,15 @@ func (w *Window) getShareBytes(f *Flow, sizeBytes int64) int64 {
 	return max(shareBytes, min(allowanceBytes, w.config.MaxBytes/2/w.activeCount))
 }
 
-// fitsLiveAllowance reports whether the rate of f admits its next portion. That allowance shrinks together with the fixed one.
-func (w *Window) fitsLiveAllowance(f *Flow, sizeBytes int64) bool {
-	allowanceBytes := float64(f.LiveBytesPerSecond) * liveAllowanceTime.Seconds() * float64(w.sizer.allowanceBytes) / maxAllowanceBytes
-	return float64(f.inFlightBytes+sizeBytes) <= allowanceBytes && w.inFlightBytes+sizeBytes <= w.config.MaxBytes/2
+// fitsLiveAllowance reports whether the rate of f admits its next portion. The limit of that allowance shrinks with the fixed one.
+func (w *Window) fitsLiveAllowance(now time.Time, f *Flow, sizeBytes int64) bool {
+	commitDelay := w.previousRoundDuration
+	if w.isInRound {
+		commitDelay = max(commitDelay, now.Sub(w.roundStartedAt))
+	}
+	limit := maxQueueDelay * time.Duration(w.sizer.allowanceBytes) / maxAllowanceBytes
+	allowedTime := min(commitDelay+targetQueueDelay+catchUpFactor*w.sizer.baseDelay, limit)
+	return float64(f.inFlightBytes) < float64(f.LiveBytesPerSecond)*allowedTime.Seconds() && w.inFlightBytes+sizeBytes <= w.config.MaxBytes/2
 }
 
 // hasSpace always permits one excess grant, so that shares cannot starve a portion that is larger than one.
@@ -195,7 +203,7 @@ func (w *Window) Release(granted Grant) {
 }
 
 func (w *Window) finishRound(duration time.Duration) {
-	w.isInRound = false
+	w.isInRound, w.previousRoundDuration = false, duration
 	w.round.duration, w.round.writerCount = duration, w.config.GetWriterCount()
 	if w.config.GetPathDelay != nil {
 		w.round.pathDelay = w.config.GetPathDelay()
