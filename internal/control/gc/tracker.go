@@ -136,29 +136,29 @@ func (t *Tracker) GetPins(journal cluster.JournalID) Pins {
 	return pins
 }
 
-func (t *Tracker) hasFencedHold(state *cluster.State) bool {
+// listHeldJournals returns the journals of the present holds, in ascending order.
+func (t *Tracker) listHeldJournals() (ids []cluster.JournalID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for hold := range t.holds {
-		if !state.IsOpen(hold.journal) {
-			return true
-		}
+		ids = append(ids, hold.journal)
 	}
-	return false
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // GuardReads returns objects, changed so that a missing object counts as lost
 // only if the node's holds are still in force. The collector does not wait for
 // the queries of a fenced node, which must fail with a retryable error instead.
-// readState is linearizable.
-func (t *Tracker) GuardReads(objects objectstore.Store, readState func(context.Context) (*cluster.State, error)) objectstore.Store {
-	return guardedStore{objects, t, readState}
+// readIsOpen is linearizable.
+func (t *Tracker) GuardReads(objects objectstore.Store, readIsOpen func(context.Context, cluster.JournalID) (bool, error)) objectstore.Store {
+	return guardedStore{objects, t, readIsOpen}
 }
 
 type guardedStore struct {
 	objectstore.Store
-	tracker   *Tracker
-	readState func(context.Context) (*cluster.State, error)
+	tracker    *Tracker
+	readIsOpen func(context.Context, cluster.JournalID) (bool, error)
 }
 
 func (g guardedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
@@ -166,13 +166,13 @@ func (g guardedStore) ReadAt(ctx context.Context, name string, offset int64, len
 	if !errors.Is(err, objectstore.ErrNotFound) {
 		return data, err
 	}
-	state, stateErr := g.readState(ctx)
-	switch {
-	case stateErr != nil:
-		return nil, fmt.Errorf("object %q is missing, and the config store cannot confirm that this node is not fenced: %w", name, stateErr)
-	case g.tracker.hasFencedHold(state):
-		return nil, fmt.Errorf("object %q may have been collected after this node was fenced", name)
-	default:
-		return nil, err
+	for _, journal := range g.tracker.listHeldJournals() {
+		switch isOpen, readError := g.readIsOpen(ctx, journal); {
+		case readError != nil:
+			return nil, fmt.Errorf("object %q is missing, and the config store cannot confirm that this node is not fenced: %w", name, readError)
+		case !isOpen:
+			return nil, fmt.Errorf("object %q may have been collected after this node was fenced", name)
+		}
 	}
+	return nil, err
 }

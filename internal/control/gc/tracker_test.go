@@ -3,13 +3,11 @@ package gc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestTrackerReportsTheOldestRunningFlushAndHeldRoots(t *testing.T) {
@@ -51,37 +49,34 @@ func TestMissingObjectIsLostOnlyIfTheNodeIsNotFenced(t *testing.T) {
 	s := newQuietSimulation(t)
 	tracker := NewTracker(s.Snapshot)
 	defer tracker.NewHold(s.nodes[0].id).Release()
-	isLost := func(readState func(context.Context) (*cluster.State, error)) bool {
-		_, err := tracker.GuardReads(s.Store, readState).ReadAt(t.Context(), "missing", 0, 1)
+	isLost := func(readIsOpen func(context.Context, cluster.JournalID) (bool, error)) bool {
+		_, err := tracker.GuardReads(s.Store, readIsOpen).ReadAt(t.Context(), "missing", 0, 1)
 		if err == nil {
 			t.Fatal("the read of a missing object succeeded")
 		}
 		return errors.Is(err, objectstore.ErrNotFound)
 	}
-	whileOpen := isLost(s.ReadState)
-	whileUnknown := isLost(func(context.Context) (*cluster.State, error) { return nil, errUnresponsive })
+	readIsOpen := func(_ context.Context, id cluster.JournalID) (bool, error) { return s.Snapshot().IsOpen(id), nil }
+	whileOpen := isLost(readIsOpen)
+	whileUnknown := isLost(func(context.Context, cluster.JournalID) (bool, error) { return false, errUnresponsive })
 	s.crashNode(0)
-	if whileFenced := isLost(s.ReadState); !whileOpen || whileUnknown || whileFenced {
+	if whileFenced := isLost(readIsOpen); !whileOpen || whileUnknown || whileFenced {
 		t.Fatalf("the object is lost: open=%t unknown=%t fenced=%t, expected only the first", whileOpen, whileUnknown, whileFenced)
 	}
 }
 
-func TestKnownIssueEachMissingObjectListsTheConfigStore(t *testing.T) {
-	const readCount = 100
+func TestMissingObjectReadsEachHeldJournalOnce(t *testing.T) {
 	s := newQuietSimulation(t)
-	var listingCount int
-	guarded := NewTracker(s.Snapshot).GuardReads(s.Store, func(ctx context.Context) (*cluster.State, error) {
-		listingCount++
-		return s.ReadState(ctx)
+	tracker := NewTracker(s.Snapshot)
+	for range 100 {
+		tracker.NewHold(s.nodes[0].id)
+	}
+	var actual []cluster.JournalID
+	guarded := tracker.GuardReads(s.Store, func(_ context.Context, id cluster.JournalID) (bool, error) {
+		actual = append(actual, id)
+		return true, nil
 	})
-	for range readCount {
-		if _, err := guarded.ReadAt(t.Context(), "missing", 0, 1); !errors.Is(err, objectstore.ErrNotFound) {
-			t.Fatalf("the read returned %v, expected %v", err, objectstore.ErrNotFound)
-		}
+	if _, err := guarded.ReadAt(t.Context(), "missing", 0, 1); !errors.Is(err, objectstore.ErrNotFound) || len(actual) != 1 || actual[0] != s.nodes[0].id {
+		t.Fatalf("the read returned %v after reads of the journals %v, expected %v after one of %v", err, actual, objectstore.ErrNotFound, s.nodes[0].id)
 	}
-	var err error
-	if listingCount >= readCount {
-		err = fmt.Errorf("%d reads caused %d listings of the whole state", readCount, listingCount)
-	}
-	expectedfailure.RequireFailure(t, err, "listings of the whole state")
 }

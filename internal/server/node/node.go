@@ -189,7 +189,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network, Site: config.Location.GetSite()}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
-	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
+	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadIsOpen), config.CacheBytes)
 	n.connectAdministration(dependencies)
 	n.storeSync = storesync.NewService(storesync.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects, Pins: n.pins,

@@ -95,7 +95,7 @@ func (n *Node) checkObjectStore(ctx context.Context) error {
 	for {
 		checkContext, cancel := n.scheduler.WithTimeout(ctx, checkpointTimeout)
 		err := storeidentity.CheckAnyStore(checkContext, n.objects, func(ctx context.Context, member *storeset.Member) error {
-			if err := storeidentity.CheckStoreContents(ctx, n.identity, member); err != nil {
+			if err := storeidentity.CheckStoreAtStart(ctx, n.identity, member, n.configStore.ReadVersion); err != nil {
 				return err
 			}
 			// Other failures do not delay the start, because the confirmation or the first link repeats this check.
