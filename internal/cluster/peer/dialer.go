@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -13,28 +14,44 @@ import (
 )
 
 // NewNetwork returns the Network of a real process.
-func NewNetwork(dialer *transport.Dialer) Network { return dialerNetwork{dialer} }
+func NewNetwork(dialer *transport.Dialer) Network { return &dialerNetwork{dialer: dialer} }
 
-type dialerNetwork struct{ dialer *transport.Dialer }
+type dialerNetwork struct {
+	dialer *transport.Dialer
+	// replicas and nodes have the clients of each address. Building one costs more than a call, of which a takeover makes several for each range.
+	replicas, nodes sync.Map
+}
+
+func findOrBuildClient[Client any](clients *sync.Map, address string, build func(address string) Client) Client {
+	client, isFound := clients.Load(address)
+	if !isFound {
+		client, _ = clients.LoadOrStore(address, build(address))
+	}
+	return client.(Client)
+}
 
 var (
-	_ EventLoop      = dialerNetwork{}
-	_ ConnectionPool = dialerNetwork{}
+	_ EventLoop      = &dialerNetwork{}
+	_ ConnectionPool = &dialerNetwork{}
 )
 
-func (dialerNetwork) OpenConnections(ctx context.Context, connectionCount int, call func(context.Context)) {
+func (*dialerNetwork) OpenConnections(ctx context.Context, connectionCount int, call func(context.Context)) {
 	transport.OpenConnections(ctx, connectionCount, call)
 }
 
-func (dialerNetwork) AfterFunc(ctx context.Context, delay time.Duration, callback func()) task.Timer {
+func (*dialerNetwork) AfterFunc(ctx context.Context, delay time.Duration, callback func()) task.Timer {
 	return transport.AfterFuncOnLoop(ctx, delay, callback)
 }
 
-func (dialerNetwork) HoldWrites(duration time.Duration, release func()) {
+func (*dialerNetwork) HoldWrites(duration time.Duration, release func()) {
 	transport.HoldInput(duration, release)
 }
 
-func (n dialerNetwork) Replica(address string) Replica {
+func (n *dialerNetwork) Replica(address string) Replica {
+	return findOrBuildClient(&n.replicas, address, n.buildReplica)
+}
+
+func (n *dialerNetwork) buildReplica(address string) Replica {
 	return remoteReplica{
 		transport.NewClient(n.dialer, address, pbconnect.NewJournalServiceClient),
 		transport.NewClient(n.dialer, address, pbconnect.NewRestoreServiceClient),
@@ -43,18 +60,22 @@ func (n dialerNetwork) Replica(address string) Replica {
 	}
 }
 
-func (n dialerNetwork) Node(address string) Node {
+func (n *dialerNetwork) Node(address string) Node {
+	return findOrBuildClient(&n.nodes, address, n.buildNode)
+}
+
+func (n *dialerNetwork) buildNode(address string) Node {
 	return remoteNode{
 		transport.NewClient(n.dialer, address, pbconnect.NewNodeServiceClient),
 		transport.NewFailFastClient(n.dialer, address, pbconnect.NewStorageServiceClient),
 	}
 }
 
-func (n dialerNetwork) ForwardToNode(forwarder, address string) Node {
-	return dialerNetwork{n.dialer.ForwardThrough(forwarder)}.Node(address)
+func (n *dialerNetwork) ForwardToNode(forwarder, address string) Node {
+	return NewNetwork(n.dialer.ForwardThrough(forwarder)).Node(address)
 }
 
-func (n dialerNetwork) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
+func (n *dialerNetwork) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
 	conn, err := n.dialer.DialFramed(ctx, address, transport.AppendPath)
 	if err != nil {
 		return nil, err
@@ -62,7 +83,7 @@ func (n dialerNetwork) DialAppends(ctx context.Context, address string) (transpo
 	return conn, nil
 }
 
-func (n dialerNetwork) DialLoop(ctx context.Context, forwarder, address string) (transport.Stream, error) {
+func (n *dialerNetwork) DialLoop(ctx context.Context, forwarder, address string) (transport.Stream, error) {
 	conn, err := n.dialer.DialLoop(ctx, forwarder, address)
 	if err != nil {
 		return nil, err
@@ -70,7 +91,7 @@ func (n dialerNetwork) DialLoop(ctx context.Context, forwarder, address string) 
 	return conn, nil
 }
 
-func (n dialerNetwork) HoldPresence(ctx context.Context, address string, journal cluster.JournalID) error {
+func (n *dialerNetwork) HoldPresence(ctx context.Context, address string, journal cluster.JournalID) error {
 	return presence.Hold(ctx, n.dialer, address, journal)
 }
 

@@ -34,3 +34,11 @@ func TestReadsOfMarksShareAConnectionThatNoReplayUses(t *testing.T) {
 	require.NotEqual(t, expected, findClientAddress(nil))
 	require.Equal(t, expected, findClientAddress(marks))
 }
+
+func TestClientsOfAnAddressAreBuiltOnce(t *testing.T) {
+	dialer := transport.NewDialer(nil, "")
+	defer dialer.Close()
+	network := NewNetwork(dialer)
+	require.True(t, network.Replica("first:1") == network.Replica("first:1") && network.Node("first:1") == network.Node("first:1"))
+	require.False(t, network.Replica("first:1") == network.Replica("second:1") || network.Node("first:1") == network.Node("second:1"))
+}

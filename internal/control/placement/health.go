@@ -265,10 +265,16 @@ func (m *HealthMonitor) trackRanges(now time.Time, state *cluster.State) {
 }
 
 // getReplayTimeoutFactor also counts the hosts whose replays will soon be slow, because their timeouts do not end together.
+// While most ranges are pending, as after a start of all nodes, every replay waits for the replicas, and so would that of a moved range.
 func (m *HealthMonitor) getReplayTimeoutFactor(now time.Time, state *cluster.State) int {
+	pendingCount := 0
+	for _, node := range m.nodes {
+		pendingCount += len(node.pending)
+	}
+	areMostPending := 2*pendingCount > len(state.Ranges)
 	slowHosts := map[cluster.Location]bool{}
 	for id, node := range m.nodes {
-		if node.isReplaySlow(now.Add(stalledReplayTimeout/2), m.replayingCount, 1, false) {
+		if (areMostPending && len(node.pending) > 0) || node.isReplaySlow(now.Add(stalledReplayTimeout/2), m.replayingCount, 1, false) {
 			slowHosts[state.Journals[id].GetHost()] = true
 		}
 	}

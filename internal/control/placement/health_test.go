@@ -132,6 +132,29 @@ func TestReplaysThatStallOnManyHostsMoveLater(t *testing.T) {
 	}
 }
 
+func TestStalledReplayMovesOnlyOnceMostRangesAreReplayed(t *testing.T) {
+	m := newTestMonitor()
+	m.state = makeState(10, 1)
+	for id := range m.state.Journals {
+		m.statuses[id] = &pb.NodeStatus{}
+	}
+	m.startReplay(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	for step := range int64(6) {
+		for _, r := range m.state.Ranges[1:] {
+			r.FlushRevision = 2 + step
+		}
+		if diagnosis, elapsed := m.observeFor(5 * time.Second); len(diagnosis.SlowReplays) > 0 {
+			t.Fatalf("diagnosis=%+v in step %d after %v, expected no slow replay", diagnosis, step, elapsed)
+		}
+	}
+	for index := 1; index < len(m.state.Ranges); index++ {
+		m.state.Ranges[index] = m.state.Ranges[index].Advance(nil, 9)
+	}
+	if diagnosis, _ := m.observeFor(time.Minute); len(diagnosis.SlowReplays[m.state.Ranges[0].Owner]) != 1 {
+		t.Fatalf("diagnosis=%+v, expected a slow replay of range 0", diagnosis)
+	}
+}
+
 func TestReplayIsNotMovedAtTheEndOfAnOutage(t *testing.T) {
 	m := newTestMonitor()
 	m.startReplay(0)
