@@ -78,7 +78,7 @@ func TestScenarioHostsLoseCPUTimeToOtherTenants(t *testing.T) {
 			}
 		}
 		requireTakeover("a host without pauses", hosts[:1], 300*ms)
-		requireTakeover("a host with pauses", hosts[2:3], 2*maxStolenPause+300*ms)
+		requireTakeover("a host with pauses", hosts[2:3], maxStolenPause+550*ms)
 		requireTakeover("a site", c.ListServerHosts(0), 500*ms)
 		c.loop.Stop()
 	}

@@ -16,10 +16,13 @@ const (
 	pauseLifetime = 20 * time.Second
 	// Pauses of a host that end within pauseMergeTime count as one, because they affect all of its nodes.
 	pauseMergeTime = 100 * time.Millisecond
-	// A pause can be pauseFactor times as long as the usual one of its host.
+	// A pause that other hosts do not share can be pauseFactor times as long as the usual one of its host.
 	pauseFactor = 2
 	// A host whose own pauses are shorter gets the limit of the others, up to maxPauseFactor times its own.
-	maxPauseFactor = 4
+	maxPauseFactor = 6
+	// Only the pauses below the limit are seen to end, so a short shared pause needs the widest margin: toleranceFactor times its
+	// length, up to sharedPauseMargin. A long one gets half of its length.
+	sharedPauseMargin = 250 * time.Millisecond
 	// Pauses are shared if 1/sharedPauseDivisor of the hosts, and minReferenceHosts, have them. A takeover then avoids none.
 	sharedPauseDivisor = 4
 )
@@ -106,7 +109,10 @@ func (d *Detector) recordPauses() {
 func (h *host) computePauseAllowance(sharedPause, addedCost time.Duration) time.Duration {
 	const baseLimit = maxSilence + protocol.MaxEchoGap
 	ownLimit := min(pauseFactor*h.usualPause, baseLimit+addedCost)
-	sharedLimit := pauseFactor * sharedPause
+	var sharedLimit time.Duration
+	if sharedPause >= baseLimit/2 {
+		sharedLimit = sharedPause + max(min(toleranceFactor*sharedPause, sharedPauseMargin), sharedPause/2)
+	}
 	if !h.wasSuspected {
 		sharedLimit = min(sharedLimit, maxPauseFactor*h.longestPause)
 	}

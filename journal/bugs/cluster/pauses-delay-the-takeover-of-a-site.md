@@ -10,4 +10,4 @@
 
 **Tests.** `TestScenarioHostsLoseCPUTimeToOtherTenants`, and `pauses_test.go` in `internal/control/failure`.
 
-**Cost.** The loss of a host that pauses is detected after twice its longest pause. The first long pauses of a host can still get it sealed.
+**Cost.** The loss of a host that pauses is detected about 250 ms after its longest pause. The first long pauses of a host can still get it sealed.
