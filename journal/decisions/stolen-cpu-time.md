@@ -16,15 +16,32 @@ The figures are from the simulation. The takeover times run from the loss to the
 | B. A, and a host that was sealed gets the shared limit | 0.14 to 0.17 (3 seeds) | 0.65 to 0.73 | 0.34 to 0.39 | 3 to **7**; 5 to 10; 50 to **88** | 12.0 |
 | C. B, with one step of the backoff in the first 3 s of a shared lag, and a saturation that lasts while any silence is unexplained | 0.12 to 0.17 | 0.57 to 0.85 | 0.26 to 0.30 | 1 to 4; 2 to 7; 31 to 55 | **17.2** |
 | D. C, with the longer of the backoff and the pause limit instead of their sum | Within the test's limits | | | Only the last was repeated: 50 to 60 (16 seeds) | 9.9 |
+| E. D, with a margin of up to 250 ms on the shared pause instead of a factor of 2 (6 seeds) | 0.13 to 0.19 | 0.61 to 0.68 | 0.25 to 0.28 | Within the tests' limits | |
 
-The other rows have 8 seeds, and their last column is that of the pauses of 3 s. D is kept. A to C were steps of one change, and have no commits of their own.
-With C, 0 to 2 hosts were sealed in the first 5 s of the pauses, and none in the next 15. The backoff had sealed 1 or 2 in the first 5 s, and up to 2 more in the next 25.
+The other rows have 8 seeds, and their last column is that of the pauses of 3 s. E is kept. D is the commit "Judge a silent host by its own pauses, and pace the detector", and A to C were its uncommitted steps.
+With C and E, 0 to 2 hosts were sealed in the first 5 s of the pauses, and none in the next 15. The backoff had sealed 1 or 2 in the first 5 s, and up to 2 more in the next 25.
 
 - A wrong guess was that the pauses could replace the backoff. A pause above the limit ends in a seal, so its length is never seen, and an abrupt saturation seals most nodes before any history exists.
 - A seal is not recorded as a pause, because the faults of a rack would then raise its limit for the next one.
 - Merging the pauses of a host within 100 ms instead of 500 ms was expected to shorten the first phase. It changed nothing measurable.
 - A site first got 1/n of the allowance of its n hosts. Hosts that fail one after another look like a saturation, whose 3 s then still cost 375 ms with eight.
 - The acknowledgements of TCP would show that the kernel of a silent host runs. That was not built: they also continue for a stopped process, and cease for a paused virtual machine.
+
+### The margin
+
+D did worse than release 0.5.0 on real processes. Six hosts of two nodes received SIGSTOP and SIGCONT with the same distribution for 16 s, and one was then stopped. In three alternating runs, D sealed 2, 6 and 8 live nodes and stalled for 541 to 853 ms at the stop.
+The release sealed 2 each time, and stalled for 452 to 462 ms: its first step of 300 ms happens to cover pauses of 400 ms, and six hosts showed no saturation.
+
+The detector alone then received synthetic reports of such pauses, for 40 s and 8 seeds. Each cell has the mean seals of hosts after the first second, and the median time to detect the loss of a host with pauses. The first second had 1.1 to 1.8 seals in every case.
+
+| Hosts; longest pause | The backoff | D | E |
+| --- | --- | --- | --- |
+| 6; 0.4 s | 0.6; 1.54 s | 2.8; 0.62 s | 0.3; 0.55 s |
+| 6; 2 s | 0.6; 1.60 s | 3.0; 0.67 s | 1.1; 0.58 s |
+| 16; 0.4 s | 0; 2.54 s | 0.3; 0.79 s | 0.1; 0.63 s |
+| 16; 2 s | 0; 3.10 s | 1.6; 0.75 s | 1.6; 0.61 s |
+
+So the backoff does seal fewer hosts once it has risen, by waiting for seconds. E seals a host whose pause exceeds about 600 ms, which is what a takeover under load costs.
 
 ## The cost of the detector
 
