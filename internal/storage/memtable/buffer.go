@@ -129,8 +129,9 @@ func (b *Buffer) prepareTail(pointCount int) {
 	}
 	// The points so far predict the size of the others.
 	if fullBytes := max(fullTailBytes, len(b.tail)*(ChunkPoints+ChunkPoints/64)/max(int(b.tailCount), 1)); capacity < fullTailBytes {
-		capacity = min(max(2*capacity+b.scaleJitter(6*capacity), minTailBytes, len(b.tail)+pointCount*usualPointBytes+maxTailPointBytes), fullBytes)
-		if capacity > fullBytes/2 {
+		// New tails follow each freeze, and must leave the buffers to its flush for as long as possible.
+		capacity = min(max(capacity*3/2+b.scaleJitter(capacity), minTailBytes, len(b.tail)+pointCount*usualPointBytes+maxTailPointBytes), fullBytes)
+		if capacity > fullBytes*4/5 {
 			capacity = fullBytes
 		}
 	} else {

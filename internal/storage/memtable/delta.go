@@ -83,21 +83,21 @@ func (d Delta) DecodeTailInto(buffer *multirun.Points) multirun.Points {
 	return multirun.NewOrdinary(sortPoints(times, values))
 }
 
-// EstimateFirstTime returns the earliest time of the chunks, or without any that of the tail, or series.EndOfTime.
-func (d Delta) EstimateFirstTime() int64 {
+// FindFirstTime returns the earliest time of the points, or series.EndOfTime.
+func (d Delta) FindFirstTime() int64 {
 	first := series.EndOfTime
 	for index := range d.chunks {
 		first = min(first, d.chunks[index].First)
 	}
-	if len(d.chunks) > 0 || d.tailCount == 0 {
+	if d.tailCount == 0 {
 		return first
 	}
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
 	if d.runTails != nil {
-		return space.mergeRunTails(d.runTails).Times[0]
+		return min(first, space.mergeRunTails(d.runTails).Times[0])
 	}
-	return space.decodeTail(d.tail, d.tailCount).Times[0]
+	return min(first, space.decodeTail(d.tail, d.tailCount).Times[0])
 }
 
 // SizeBytes estimates the memory of the delta.

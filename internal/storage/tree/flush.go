@@ -6,10 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
@@ -24,10 +22,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// A flush waits for many reads at once. The admission controller bounds its computation.
+// A flush waits for many reads at once, as far as their memory allows. The admission controller bounds its computation.
 const (
-	maxConcurrentStreams = 64
-	maxFlushReads        = 256
+	// The reads in progress share maxResponseBytes. Each counts as at least 1/maxFlushReads of that.
+	maxResponseBytes = 64 << 20
+	maxFlushReads    = 256
 	// The ranges in progress share maxCatalogBytes for their catalogs and metadata lists.
 	maxCatalogBytes = 64 << 20
 )
@@ -43,8 +42,6 @@ type RangeUpdate struct {
 	treeread.RangeState
 	Range           uint32
 	Epoch, Sequence uint64 // The position that the new root records.
-	// IsInherited marks a replay, for which nothing of Root is cached.
-	IsInherited bool
 	// DefersOnDamage stores the deltas that need damaged data beside the trees, and
 	// applies those of earlier flushes once that is possible. Otherwise Deltas and Maintenance precede the deferred mutations.
 	DefersOnDamage bool
@@ -119,6 +116,8 @@ func (e SkippedRangesError) Unwrap() error { return e[slices.Min(slices.Collect(
 type FlushHooks struct {
 	// OnProgress is called, concurrently, after each successful request and each part of the output.
 	OnProgress func()
+	// OnDeltasRead is called, concurrently, when the flush has last used the Deltas of an update. The caller may then modify them.
+	OnDeltasRead func(updateIndex int)
 	// CheckStore is called once, when a range first cannot be read. Its error ends the flush.
 	CheckStore func() error
 	// CommitStep receives the durable roots of the updates that have finished long
@@ -128,17 +127,16 @@ type FlushHooks struct {
 
 // flush is the state that the ranges of one Flush call share.
 type flush struct {
-	store            *Store
-	ctx              context.Context
-	cancel           context.CancelCauseFunc
-	updates          []RangeUpdate
-	hooks            FlushHooks
-	uploader         *uploader
-	garbage          treewalk.GarbageHints
-	streamTokens     chan struct{}
-	catalogBytes     *semaphore.Weighted
-	storeCheck       sync.Once
-	slicedDraftBytes atomic.Int64
+	store        *Store
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	updates      []RangeUpdate
+	hooks        FlushHooks
+	uploader     *uploader
+	garbage      treewalk.GarbageHints
+	storeCheck   sync.Once
+	catalogBytes *semaphore.Weighted
+	batchLimits
 
 	// These fields belong to the goroutine that called Flush.
 	finished         []rangeResult // Not yet durable.
@@ -196,18 +194,21 @@ func newFlush(ctx context.Context, store Store, objectPrefix string, updates []R
 	if hooks.OnProgress == nil {
 		hooks.OnProgress = func() {}
 	}
-	store.Blobs.Objects = flushObjects{store.Blobs.Objects, semaphore.NewWeighted(maxFlushReads), hooks.OnProgress}
+	if hooks.OnDeltasRead == nil {
+		hooks.OnDeltasRead = func(int) {}
+	}
+	store.Blobs.Objects = flushObjects{store.Blobs.Objects, semaphore.NewWeighted(maxResponseBytes), hooks.OnProgress}
 	store.Blobs.MaxConcurrentReads = maxFlushReads
 	f := &flush{
 		store:        &store,
 		updates:      updates,
 		hooks:        hooks,
-		streamTokens: make(chan struct{}, maxConcurrentStreams),
+		batchLimits:  newBatchLimits(),
 		catalogBytes: semaphore.NewWeighted(maxCatalogBytes),
 		skipped:      SkippedRangesError{},
 	}
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
-	store.Blobs.Objects = blobio.ShareReads(f.ctx, store.Blobs.Objects, predictInheritedReads(updates))
+	store.Blobs.Objects = blobio.ShareReads(f.ctx, store.Blobs.Objects, predictRootReads(updates))
 	f.uploader = newUploader(f, objectPrefix)
 	return f
 }
@@ -215,15 +216,36 @@ func newFlush(ctx context.Context, store Store, objectPrefix string, updates []R
 // flushRanges sends the result of each update, unless the flush ends early, and closes results.
 func (f *flush) flushRanges(results chan<- rangeResult) {
 	defer close(results)
-	var ranges errgroup.Group
-	ranges.SetLimit(treeload.MaxConcurrentRanges)
-	for index := 0; index < len(f.updates) && f.ctx.Err() == nil; index++ {
-		ranges.Go(func() error {
-			results <- f.flushUpdate(index)
-			return nil
+	// A store that is down receives the requests of only treeload.MaxConcurrentRanges ranges.
+	rangeTokens := semaphore.NewWeighted(maxFlushReads)
+	const withheldCount = maxFlushReads - treeload.MaxConcurrentRanges
+	rangeTokens.TryAcquire(withheldCount)
+	raiseLimit := sync.OnceFunc(func() { rangeTokens.Release(withheldCount) })
+	var ranges sync.WaitGroup
+	for index := range f.updates {
+		tokenCount := countRangeTokens(&f.updates[index])
+		if rangeTokens.Acquire(f.ctx, tokenCount) != nil {
+			break
+		}
+		ranges.Go(func() {
+			defer rangeTokens.Release(tokenCount)
+			result := f.flushUpdate(index)
+			if results <- result; result.err == nil {
+				raiseLimit()
+			}
 		})
 	}
-	_ = ranges.Wait() // Errors are in results.
+	ranges.Wait()
+}
+
+// countRangeTokens admits only treeload.MaxConcurrentRanges of the updates that have no round trips to overlap,
+// and of those that load deferred mutations or whole undo logs, whose memory no other limit covers.
+func countRangeTokens(update *RangeUpdate) int64 {
+	root, _ := treeformat.ParseRoot(update.Root) // flushRange reports the error.
+	if !root.Catalog.IsStored() || root.Deferred.IsStored() || update.ForgetDeletionsBefore != 0 || len(update.Undone) > 0 {
+		return maxFlushReads / treeload.MaxConcurrentRanges
+	}
+	return 1
 }
 
 func (f *flush) flushUpdate(index int) rangeResult {
@@ -239,6 +261,7 @@ func (f *flush) flushUpdate(index int) rangeResult {
 		}
 		return err
 	})
+	f.hooks.OnDeltasRead(index)
 	if err != nil && f.ctx.Err() == nil {
 		f.checkStore()
 	}
@@ -328,15 +351,16 @@ func (f *flush) announceOrphans() {
 // flushObjects limits the concurrent reads of one flush, and reports its successful requests.
 type flushObjects struct {
 	objectstore.Store
-	reads      *semaphore.Weighted
-	onProgress func()
+	responseBytes *semaphore.Weighted
+	onProgress    func()
 }
 
 func (o flushObjects) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	if err := o.reads.Acquire(ctx, 1); err != nil {
+	sizeBytes := int64(min(max(length, maxResponseBytes/maxFlushReads), maxResponseBytes/2))
+	if err := o.responseBytes.Acquire(ctx, sizeBytes); err != nil {
 		return nil, err
 	}
-	defer o.reads.Release(1)
+	defer o.responseBytes.Release(sizeBytes)
 	data, err := o.Store.ReadAt(ctx, name, offset, length)
 	if err == nil {
 		o.onProgress()

@@ -5,36 +5,12 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/platform/admission"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
-	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/series"
 )
-
-// streamFlush is the change of one stream.
-type streamFlush struct {
-	stored  *treeformat.CatalogStream // Nil for a new stream.
-	deltas  []memtable.Delta
-	result  treeformat.CatalogStream
-	exists  bool
-	drafts  []draft // The new tops.
-	damage  error   // The reason for which the tree cannot be updated, with series.CodeDataLoss.
-	hasData bool    // The stream has deltas, so its next flush is likely to have some too.
-	// slicedBytes is the stream's part of flush.slicedDraftBytes.
-	slicedBytes int64
-}
-
-// getEdgeHeight returns the height up to which the top subtrees are short-lived.
-func (s *streamFlush) getEdgeHeight() uint8 {
-	if s.hasData {
-		return treeformat.MaxEdgeHeight
-	}
-	return 0
-}
 
 // flushRange returns the new root.
 func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, err error) {
@@ -67,8 +43,7 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 		return root.Encode(), nil
 	}
 	catalogBytes := min(treeformat.CatalogExpansion*(int64(root.Catalog.Length)+int64(root.Metadata.Length)), maxCatalogBytes/2)
-	admission.WaitForIO(ctx, func() { err = f.catalogBytes.Acquire(ctx, catalogBytes) })
-	if err != nil {
+	if err := acquireInTask(ctx, f.catalogBytes, catalogBytes); err != nil {
 		return nil, err
 	}
 	defer f.catalogBytes.Release(catalogBytes)
@@ -103,118 +78,7 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	return root.Encode(), nil
 }
 
-// flushStreams returns the streams among ids that exist after update, or a damagedStreamsError.
-func (f *flush) flushStreams(ctx context.Context, update *RangeUpdate, stored treeformat.Catalog, ids []series.StreamID,
-) (updated treeformat.Catalog, err error) {
-	damaged := new(damagedStreamsError)
-	for batch := range slices.Chunk(ids, treeload.StreamsPerBatch) {
-		if updated, err = f.appendFlushedStreams(ctx, updated, update, stored, batch, damaged); err != nil {
-			return nil, err
-		}
-		if damaged.error != nil && !update.DefersOnDamage {
-			break
-		}
-	}
-	if damaged.error != nil {
-		return nil, damaged
-	}
-	return updated, nil
-}
-
-// appendFlushedStreams appends the streams among ids that exist after update. It adds those that need damaged data to damaged instead.
-func (f *flush) appendFlushedStreams(
-	ctx context.Context, updated treeformat.Catalog, update *RangeUpdate, stored treeformat.Catalog, ids []series.StreamID, damaged *damagedStreamsError,
-) (treeformat.Catalog, error) {
-	streams := make([]streamFlush, len(ids))
-	for index, id := range ids {
-		deltas := update.Deltas[id]
-		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas(id)), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
-	}
-	edgeNodes, err := f.prefetchEdges(ctx, update, streams)
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		for index := range streams {
-			f.slicedDraftBytes.Add(-streams[index].slicedBytes)
-		}
-	}()
-	// The blobs that a relocation moves are adjacent for the streams of a batch, and not for one stream of a sliced flush.
-	storage := f.store.Storage
-	if expected := append(update.Relocation.LocateStreams(ids), f.locateEdgeLeaves(streams, edgeNodes)...); len(expected) > 0 {
-		storage.Blobs.Objects = blobio.ShareReads(f.ctx, storage.Blobs.Objects, expected)
-	}
-	err = f.store.Executor.RunShortTasks(ctx, len(streams), func(ctx context.Context, index int) error {
-		f.acquireStreamToken(ctx)
-		defer func() { <-f.streamTokens }()
-		err := f.flushStream(update, &streams[index], &treeload.Loader{Store: &storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
-		if series.HasCode(err, series.CodeDataLoss) {
-			streams[index], err = streamFlush{damage: err}, nil
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := admission.Yield(ctx); err != nil {
-		return nil, err
-	}
-	if err := f.writeSlices(ctx, update, streams); err != nil {
-		return nil, err
-	}
-	// The edges of a batch are adjacent, so the next flush reads them in one request.
-	var edges []newBlob
-	for index := range streams {
-		writer, tops := f.newDraftWriter(update, ids[index]), streams[index].drafts
-		for topIndex := range tops {
-			edges = writer.appendBlobs(edges, &tops[topIndex], tops[topIndex].Height)
-		}
-	}
-	f.uploader.writeBlobs(shortLived, edges)
-	for index := range streams {
-		if stream := &streams[index]; stream.exists {
-			stream.result.Tops = unwrapDrafts(stream.drafts)
-			updated = append(updated, stream.result)
-		} else if stream.damage != nil {
-			damaged.error, damaged.ids = stream.damage, append(damaged.ids, ids[index])
-		}
-	}
-	return updated, nil
-}
-
-func (f *flush) acquireStreamToken(ctx context.Context) {
-	select {
-	case f.streamTokens <- struct{}{}:
-	default:
-		admission.Release(ctx)
-		f.streamTokens <- struct{}{}
-		_ = admission.Yield(ctx) // The next read returns its error.
-	}
-}
-
-// prefetchEdges reads the nodes that an append to each stream, or a relocation, replaces at its right edge.
-func (f *flush) prefetchEdges(ctx context.Context, update *RangeUpdate, streams []streamFlush) (map[treeformat.Pointer][]treeformat.Entry, error) {
-	var edges []*treeformat.Entry
-	for _, stream := range streams {
-		relocation := update.Relocation.SelectStream(update.Range, stream.result.ID)
-		for index := 0; stream.stored != nil && index < len(stream.stored.Tops); index++ {
-			if top := &stream.stored.Tops[index]; top.Height <= treeformat.MaxEdgeHeight && (stream.hasData || relocation.AffectsSubtree(top)) {
-				edges = append(edges, top)
-			}
-		}
-	}
-	contents, err := (&treeload.Loader{Store: &f.store.Storage, Ctx: ctx, SkipsCache: true}).LoadEntries(edges, false)
-	if series.HasCode(err, series.CodeDataLoss) {
-		return nil, nil // A deletion drops a damaged node without reading it.
-	}
-	nodes := make(map[treeformat.Pointer][]treeformat.Entry, len(contents))
-	for index := range contents {
-		nodes[edges[index].Pointer] = contents[index].Children
-	}
-	return nodes, err
-}
-
-// flushStream updates one tree, and writes all of it but the short-lived edge.
+// flushStream updates one tree. If its drafts cannot wait for writeBatch, it writes all of them but the short-lived edge.
 func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *treeload.Loader) (err error) {
 	tailBuffer := versionBuffers.Get().(*multirun.Points)
 	defer versionBuffers.Put(tailBuffer)
@@ -244,7 +108,7 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *tr
 	if stream.drafts, err = tree.updateTops(stream.result.Tops); err != nil || len(stream.drafts) == 0 {
 		return err
 	}
-	if !f.reserveSlicedDrafts(stream) {
+	if !f.reserveDrafts(stream) {
 		tree.writer.writeSubtrees(stream.drafts, stream.getEdgeHeight())
 	}
 	return nil

@@ -51,6 +51,21 @@ func newUnflushedFleet(t *testing.T, streamCount int) *fleet {
 	return f
 }
 
+// newSeparatedFleet is newUnflushedFleet with the roots in different objects, so that no two ranges share a read.
+func newSeparatedFleet(t *testing.T, rangeCount int) *fleet {
+	f := newFleet(t, memory.New(), rangeCount)
+	f.writeFrames(1000)
+	f.takeBuffers(func(delta memtable.Delta) memtable.Delta { return delta })
+	for index := range f.updates {
+		roots, err := f.store.Flush(t.Context(), fmt.Sprint("range/", index), f.updates[index:index+1])
+		require.NoError(t, err)
+		f.updates[index].RangeState = RangeState{Root: roots[0]}
+	}
+	f.writeFrames(1000)
+	f.takeBuffers(func(delta memtable.Delta) memtable.Delta { return delta })
+	return f
+}
+
 func (f *fleet) flushIntercepted(hooks FlushHooks, intercept func(treeformat.Pointer) error) ([][]byte, error) {
 	store := NewStore(interceptedStore{f.store.Blobs.Objects, intercept}, 0)
 	store.Shape.ObjectBytes = 8 << 10
@@ -74,7 +89,7 @@ func (f *fleet) countCompleteRoots(roots [][]byte) (count int) {
 
 func (f *fleet) isCatalogOfFirstRange(request treeformat.Pointer) bool {
 	root, _ := treeformat.ParseRoot(f.updates[0].Root)
-	return request.Object == root.Catalog.Object && request.Offset == root.Catalog.Offset
+	return request.Object == root.Catalog.Object && request.Offset <= root.Catalog.Offset && request.GetEnd() > int64(root.Catalog.Offset)
 }
 
 func TestAnyFailedRequestLeavesOutOnlyTheRangesThatNeedIt(t *testing.T) {
@@ -84,15 +99,19 @@ func TestAnyFailedRequestLeavesOutOnlyTheRangesThatNeedIt(t *testing.T) {
 }
 
 // failEachRequest fails the first read or upload of one flush, then the second of another, and so on.
+// The object of a failed read stays unreadable, because a flush repeats a shared request.
 func failEachRequest(t *testing.T, failsReads bool) (partialUploadCount int) {
 	const rangeCount = 16
-	f := newUnflushedFleet(t, rangeCount)
+	f := newSeparatedFleet(t, rangeCount)
 	for failingNumber := int32(1); ; failingNumber++ {
 		var requestCount atomic.Int32
 		var failed atomic.Pointer[treeformat.Pointer]
 		roots, err := f.flushIntercepted(FlushHooks{}, func(request treeformat.Pointer) error {
 			if isRead := request.Length > 0; isRead != failsReads {
 				return nil
+			}
+			if previous := failed.Load(); failsReads && previous != nil && previous.Object == request.Object {
+				return errInjected
 			}
 			if number := requestCount.Add(1); number != failingNumber {
 				return nil
@@ -135,7 +154,7 @@ func TestFlushEndsEarlyIfTheObjectStoreIsDown(t *testing.T) {
 func TestFinishedRangesAreCommittedWhileAnotherIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rangeCount = 2 * treeload.MaxConcurrentRanges
-		f := newUnflushedFleet(t, rangeCount)
+		f := newSeparatedFleet(t, rangeCount)
 		var committedCount, countBeforeSlowRead atomic.Int32
 		hooks := FlushHooks{CommitStep: func(roots [][]byte) error {
 			committedCount.Add(int32(f.countCompleteRoots(roots)))

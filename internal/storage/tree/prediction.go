@@ -38,15 +38,18 @@ func (l *updateLoader) predictEntries(previous *treeformat.Entry) ([]*treeformat
 func (l *updateLoader) addCandidates(candidates *candidateList, children []treeformat.Entry) {
 	for index := range children {
 		child := &children[index]
-		// See treeUpdate.keepsLeaf.
-		isSmallLastLeaf := child.Height == 0 && index == len(children)-1 && child.Count < l.loader.Store.Shape.MinLeafPoints
 		if child.First > candidates.previous.Last {
-			candidates.addEntry(child, isSmallLastLeaf)
+			candidates.addEntry(child, isSmallLastLeaf(&l.loader.Store.Shape, children, index))
 		}
 	}
 }
 
-// candidateList holds entries of one height in time order. The slices have one element for each.
+// isSmallLastLeaf reports whether any write to the parent of siblings replaces siblings[index]. See treeUpdate.keepsLeaf.
+func isSmallLastLeaf(shape *treeformat.Shape, siblings []treeformat.Entry, index int) bool {
+	return siblings[index].Height == 0 && index == len(siblings)-1 && siblings[index].Count < shape.MinLeafPoints
+}
+
+// candidateList holds disjoint entries in time order. The slices have one element for each.
 type candidateList struct {
 	previous  *treeformat.Entry // The entry before the next one to be added.
 	entries   []*treeformat.Entry
@@ -66,6 +69,22 @@ func (c *candidateList) addEntry(added *treeformat.Entry, isMarked bool) {
 	c.entries = append(c.entries, added)
 	c.intervals = append(c.intervals, interval)
 	c.isMarked = append(c.isMarked, isMarked)
+}
+
+// addSiblings adds subtrees that divide the writes within bounds among themselves.
+func (c *candidateList) addSiblings(shape *treeformat.Shape, siblings []treeformat.Entry, bounds series.Interval) {
+	for index := range siblings {
+		added, interval := &siblings[index], bounds
+		if index+1 < len(siblings) {
+			interval.End = treeformat.FindAlignedTime(added.Last, siblings[index+1].First)
+		}
+		if bounds.Start = interval.End; added.Height == 0 {
+			interval = series.Interval{Start: added.First, End: added.Last + 1}
+		}
+		c.entries = append(c.entries, added)
+		c.intervals = append(c.intervals, interval)
+		c.isMarked = append(c.isMarked, isSmallLastLeaf(shape, siblings, index))
+	}
 }
 
 // findInterval returns the index of the first interval that ends after time.
@@ -106,27 +125,4 @@ func (c *candidateList) markTimes(times []int64) {
 		count, _ := slices.BinarySearch(times, nextTime)
 		times = times[count:]
 	}
-}
-
-// locateEdgeLeaves returns the leaves at the right edges of streams that their deltas probably replace, as
-// the late frames of a device do in all of its streams. edgeNodes is the result of prefetchEdges.
-func (f *flush) locateEdgeLeaves(streams []streamFlush, edgeNodes map[treeformat.Pointer][]treeformat.Entry) (located []*treeformat.Pointer) {
-	for index := range streams {
-		stream := &streams[index]
-		if !stream.hasData || stream.stored == nil || len(stream.stored.Tops) == 0 {
-			continue
-		}
-		top, firstTime := &stream.stored.Tops[len(stream.stored.Tops)-1], stream.deltas[0].EstimateFirstTime()
-		if top.Height != 1 || firstTime < top.First {
-			continue
-		}
-		leaves := edgeNodes[top.Pointer]
-		for leafIndex := range leaves {
-			// See treeUpdate.keepsLeaf.
-			if leaf := &leaves[leafIndex]; leaf.Last >= firstTime || leafIndex == len(leaves)-1 && leaf.Count < f.store.Shape.MinLeafPoints {
-				located = append(located, &leaf.Pointer)
-			}
-		}
-	}
-	return located
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 )
 
-// maxSlicedDraftBytes bounds the encoded leaves and the drafts that wait for the other streams of their batch.
-const maxSlicedDraftBytes = 64 << 20
-
 // layout is the order of the blobs in the objects of one flush. Readers do not depend on it.
 //
 // A small flush stores the blobs of each stream together. A query of all streams reads it whole, and one of a single
@@ -68,24 +65,10 @@ func (l layout) getLifetime(height uint8) lifetime {
 	}
 }
 
-// reserveSlicedDrafts reports whether the drafts of a stream wait for writeSlices.
-func (f *flush) reserveSlicedDrafts(stream *streamFlush) bool {
-	if !f.uploader.layout.isSliced {
-		return false
-	}
-	heldBytes := int64(sumHeldBytes(stream.drafts))
-	if f.slicedDraftBytes.Add(heldBytes) > maxSlicedDraftBytes {
-		f.slicedDraftBytes.Add(-heldBytes)
-		return false
-	}
-	stream.slicedBytes = heldBytes
-	return true
-}
-
 // writeSlices writes all but the edges of the streams that have not done so.
 func (f *flush) writeSlices(ctx context.Context, update *RangeUpdate, streams []streamFlush) error {
 	layout := f.uploader.layout
-	for height, hasTaller := uint8(0), layout.isSliced; hasTaller; height++ {
+	for height, hasTaller := uint8(0), true; hasTaller; height++ {
 		var blobs []newBlob
 		hasTaller = false
 		for index := range streams {

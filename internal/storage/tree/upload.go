@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
@@ -15,8 +17,9 @@ import (
 )
 
 const (
-	// maxConcurrentUploads bounds the memory of a flush, with the objects being filled.
+	// The running uploads share the memory of maxConcurrentUploads full objects. Each counts as at least 1/smallUploadDivisor of one.
 	maxConcurrentUploads = 3
+	smallUploadDivisor   = 8
 	// maxObjectExtents bounds the index of an object of tiny blobs, which takes more memory than they do.
 	maxObjectExtents = 1 << 17
 	// After maxConsecutiveFailures uploads, the object store counts as unavailable and the flush ends.
@@ -74,7 +77,7 @@ type uploader struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	onProgress   func()
-	uploadTokens chan struct{}
+	uploadBytes  *semaphore.Weighted
 	failureCount atomic.Int32 // Since the last successful upload.
 	freeBuffers  chan []byte
 	digests      digestCache
@@ -92,7 +95,7 @@ type uploader struct {
 func newUploader(f *flush, objectPrefix string) *uploader {
 	u := &uploader{store: f.store, prefix: objectPrefix, objectBytes: f.store.Shape.ObjectBytes, layout: planLayout(f.updates, &f.store.Shape),
 		ctx: f.ctx, cancel: f.cancel, onProgress: f.hooks.OnProgress,
-		uploadTokens: make(chan struct{}, maxConcurrentUploads), freeBuffers: make(chan []byte, maxConcurrentUploads)}
+		uploadBytes: semaphore.NewWeighted(maxConcurrentUploads * int64(f.store.Shape.ObjectBytes)), freeBuffers: make(chan []byte, maxConcurrentUploads)}
 	for index := range f.updates {
 		for _, deltas := range f.updates[index].Deltas {
 			for _, delta := range deltas {
@@ -104,7 +107,7 @@ func newUploader(f *flush, objectPrefix string) *uploader {
 }
 
 // writeBlobs stores blobs next to each other, so that they can be read together.
-// It blocks while maxConcurrentUploads uploads are running.
+// It blocks while the running uploads use all of uploadBytes.
 func (u *uploader) writeBlobs(kind lifetime, blobs []newBlob) {
 	for index := range blobs {
 		blob := &blobs[index]
@@ -192,9 +195,10 @@ func (u *uploader) uploadOpenObjects(garbage *treewalk.GarbageHints) {
 func (u *uploader) startUpload(name string, data []byte, rangeIndexes []uint32) {
 	result := make(chan error, 1)
 	u.uploads = append(u.uploads, upload{rangeIndexes, result})
-	u.uploadTokens <- struct{}{}
+	sizeBytes := int64(min(max(cap(data), u.objectBytes/smallUploadDivisor), u.objectBytes))
+	_ = u.uploadBytes.Acquire(context.Background(), sizeBytes) // It fails only when its context ends.
 	u.store.Executor.Start(func() {
-		defer func() { <-u.uploadTokens }()
+		defer u.uploadBytes.Release(sizeBytes)
 		u.announce.Do(func() { _ = u.putObject(treewalk.HintPrefix+u.prefix, treewalk.EncodeHints(nil)) })
 		result <- u.putObject(name, data)
 		if len(data) > u.objectBytes/2 {

@@ -90,6 +90,12 @@ func (c *Committer) GetRangeStatus(key cluster.RangeEpoch) RangeStatus {
 func (c *Committer) CommitUpdates(
 	ctx context.Context, updates []writebuffer.Update,
 ) (unreadable tree.SkippedRangesError, err error) {
+	var changedRanges []uint32
+	for _, update := range updates {
+		if hasMutations(update) {
+			changedRanges = append(changedRanges, update.Base.Index)
+		}
+	}
 	unreadable, err = c.flushTrees(ctx, updates, Maintenance{})
 	c.config.Health.RecordResult(err)
 	if err != nil {
@@ -99,10 +105,7 @@ func (c *Committer) CommitUpdates(
 		failedFlushes.Inc()
 	}
 	c.statuses.recordUnreadable(updates, unreadable)
-	isStored := func(update writebuffer.Update) bool {
-		return hasMutations(update) && unreadable[update.Base.Index] == nil
-	}
-	if slices.ContainsFunc(updates, isStored) {
+	if slices.ContainsFunc(changedRanges, func(index uint32) bool { return unreadable[index] == nil }) {
 		c.flushCount.Add(1)
 	}
 	return unreadable, nil
@@ -138,7 +141,7 @@ func (c *Committer) flushTrees(
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
-			RestoredExpiries: update.RestoredExpiries, Stamp: now, EarliestTime: earliestTime, IsInherited: update.Base.Flushed.Epoch != update.Base.Epoch,
+			RestoredExpiries: update.RestoredExpiries, Stamp: now, EarliestTime: earliestTime,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
 			ListsDeletions: state.Permits(cluster.FormatVersion6),
 			WritesIndex:    state.Permits(cluster.FormatVersion5),
@@ -150,6 +153,12 @@ func (c *Committer) flushTrees(
 		OnProgress: func() {
 			advance()
 			c.statuses.markAdvanced(running)
+		},
+		OnDeltasRead: func(position int) {
+			if update := &updates[position]; update.OnRead != nil {
+				inputs[position].Deltas, update.Deltas = nil, nil
+				update.OnRead()
+			}
 		},
 		CheckStore: func() error { return c.config.StoreGate.RequireReadable(ctx) },
 	}
@@ -197,8 +206,10 @@ func (c *Committer) makeMarkEncoders(updates []writebuffer.Update) (encoders []t
 func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Update, roots, recordMarks [][]byte, work Maintenance, joinCount uint64) error {
 	var flushes []cluster.Flush
 	for position, root := range roots {
-		update := updates[position]
-		if root != nil && (work.isEmpty() || !bytes.Equal(root, update.Base.Root)) {
+		if root == nil {
+			continue // The flush may still modify the update.
+		}
+		if update := updates[position]; work.isEmpty() || !bytes.Equal(root, update.Base.Root) {
 			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence, Marks: recordMarks[position]})
 		}
 	}
@@ -206,6 +217,13 @@ func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Updat
 	if work.Expiry != nil || work.ForgetDeletionsBefore != 0 {
 		decide = cluster.RequireSettings(work.Settings, decide)
 	}
-	_, err := c.config.UpdateState(ctx, decide)
-	return err
+	if _, err := c.config.UpdateState(ctx, decide); err != nil {
+		return err
+	}
+	for position, root := range roots {
+		if root != nil && updates[position].OnCommit != nil {
+			updates[position].OnCommit(c.config.Pins.GetState())
+		}
+	}
+	return nil
 }

@@ -35,6 +35,11 @@ const (
 	// postponedRetryDelay bounds the time until an unreadable range is flushed again.
 	postponedRetryDelay = 30 * time.Second
 
+	// A flush starts before the watermark if the writes during the last one would take the buffers to maxPeakUtilization,
+	// above which a large range is soon refused. It does not start below minEarlyBufferUtilization.
+	maxPeakUtilization        = 0.7
+	minEarlyBufferUtilization = 0.3
+
 	// A flush waits in the hostQueue for at most 1/queueWaitDivisor of the interval, and at most maxQueueWait.
 	queueWaitDivisor = 10
 	maxQueueWait     = 30 * time.Second
@@ -99,6 +104,8 @@ type Flusher struct {
 	spillMayBeDue  task.Signal
 	queue          *hostQueue
 	unflushedBytes atomic.Int64 // In the journal.
+	// flushGrowthBytes is what the writes during the last flush have added to the buffers.
+	flushGrowthBytes atomic.Int64
 
 	// mutex is held during a flush, and guards the remaining fields.
 	mutex     task.Mutex
@@ -149,7 +156,13 @@ func (f *Flusher) getBufferUtilization() float64 {
 func (f *Flusher) isBufferLarge() bool {
 	pressure := admission.Pressure{Utilization: f.getBufferUtilization(), RelativeUse: 1}
 	// No other node frees this space, so a smaller jitter must leave enough of it for the wait and the flush.
-	return pressure.IsFlushDue(admission.FlushWatermark, f.jitter/8)
+	return pressure.IsFlushDue(admission.FlushWatermark, f.jitter/8) || f.isFlushLate()
+}
+
+// isFlushLate reports whether the buffers would become too full during a flush like the last one.
+func (f *Flusher) isFlushLate() bool {
+	peak := admission.Space{UsedBytes: f.config.Buffers.ActiveBytes() + f.flushGrowthBytes.Load(), LimitBytes: f.config.Buffers.ActiveLimitBytes()}
+	return peak.GetUtilization() >= maxPeakUtilization && f.getBufferUtilization() >= minEarlyBufferUtilization
 }
 
 // Run flushes whenever the interval, the buffers or the journal quota require it, until ctx ends.
@@ -285,10 +298,12 @@ func (f *Flusher) flushBuffers(ctx context.Context) (spilled []uint32, _ error) 
 	f.frozenAt = f.scheduler.Now()
 	f.dueAt = f.frozenAt.Add(f.nextDelay)
 	admission.StartSlowly(ctx)
+	initialBytes := f.config.Buffers.ActiveBytes()
 	postponed, err := f.commitFrozen(ctx, frozen)
 	if err != nil {
 		return nil, err
 	}
+	f.flushGrowthBytes.Store(f.config.Buffers.ActiveBytes() - initialBytes)
 	frozen.Drop()
 	f.awaitsSpilled = len(frozen.Spilled) > 0
 	if frozen.IsComplete {
@@ -350,7 +365,7 @@ func (f *Flusher) commitFrozen(ctx context.Context, frozen *writebuffer.Frozen) 
 		if len(updates) == 0 {
 			return postponed, nil
 		}
-		unreadable, err := f.config.Committer.CommitUpdates(ctx, updates)
+		unreadable, err := f.commitUpdates(ctx, updates)
 		if err != nil {
 			f.queue.leaveQueue() // The neighbors may be able to flush.
 			if !f.scheduler.Sleep(ctx, flushRetryDelay) {

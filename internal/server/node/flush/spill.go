@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -16,8 +17,14 @@ const (
 	minGenerationShare = 0.05
 	// At spillWatermark, they discard both. It is below the lowest utilization at which a write can be refused.
 	spillWatermark = 0.7
+	// While other ranges flush, those that cannot spill only if they hold minUnflushableShare of the limit.
+	minUnflushableShare = 0.2
+	// Without an outage, spills are minRangeSpillGap apart. No replay keeps up with producers that fill the buffers faster.
+	minRangeSpillGap = time.Second
 	// A flush without progress for spillStallTimeout is not expected to free the buffers in time.
 	spillStallTimeout = time.Second
+	// minSpillCheckGap bounds the cost of the checks that writes cause, each of which visits the node's ranges.
+	minSpillCheckGap = 5 * time.Millisecond
 )
 
 // isSpillDue applies only while flushes are blocked or catch up.
@@ -27,25 +34,44 @@ func (f *Flusher) isSpillDue(isBlocked bool) bool {
 	return total >= spillWatermark || (total >= 2*generationShare && active >= minGenerationShare) || (isBlocked && active >= generationShare)
 }
 
-// runSpills keeps space in the buffers while flushes are blocked, until ctx ends.
+// catchUpTime is the time for which ranges may still spill after the cause has ended.
+type catchUpTime time.Duration
+
+// advance reports whether the cause is present, or some of the time remains.
+func (c *catchUpTime) advance(elapsed time.Duration, hasCause bool) bool {
+	if hasCause {
+		*c += catchUpTime(elapsed)
+	} else {
+		*c = max(*c-catchUpTime(elapsed), 0)
+	}
+	return hasCause || *c > 0
+}
+
+// runSpills keeps space in the buffers while all flushes or some ranges are blocked, until ctx ends.
 //
 // Afterwards, the ranges that must first replay keep spilling for as long as that has lasted, which suffices for a replay at twice the
 // write rate. Without that limit, a producer that is faster than the replay would fill the journal, instead of being slowed by the buffers.
 func (f *Flusher) runSpills(ctx context.Context) {
-	var catchUpTime time.Duration
+	var outage, blockedRanges catchUpTime
+	var spilledAt time.Time
 	checkedAt := f.scheduler.Now()
 	for f.scheduler.Wait(ctx, f.spillMayBeDue) {
 		elapsed, isBlocked := f.scheduler.Since(checkedAt).Abs(), f.config.Health.isBlocked(spillStallTimeout)
 		checkedAt = f.scheduler.Now()
-		if isBlocked {
-			catchUpTime += elapsed
-		} else {
-			catchUpTime = max(catchUpTime-elapsed, 0)
+		unflushable := admission.Space{LimitBytes: f.config.Buffers.LimitBytes()}
+		var hasBlockedRange bool
+		if f.GetUnflushedBytes() > 0 {
+			unflushable.UsedBytes, hasBlockedRange = f.config.Buffers.MeasureUnflushable(f.config.GetState())
 		}
+		followsOutage := outage.advance(elapsed, isBlocked)
+		followsBlockedRange := blockedRanges.advance(elapsed, hasBlockedRange) && f.scheduler.Since(spilledAt).Abs() >= minRangeSpillGap
+		maySpill := isBlocked || (followsOutage || followsBlockedRange) && unflushable.GetUtilization() >= minUnflushableShare
 		// After the loss of a majority, the buffers may have the only copy.
-		if !f.isSpillDue(isBlocked) || (!isBlocked && catchUpTime == 0) || f.config.GetState().HasLostMajority(f.config.JournalID) {
+		if !maySpill || !f.isSpillDue(isBlocked) || f.config.GetState().HasLostMajority(f.config.JournalID) {
+			f.scheduler.Sleep(ctx, minSpillCheckGap)
 			continue
 		}
+		spilledAt = checkedAt
 		hasSpace := f.spillBuffers(ctx, isBlocked)
 		if !hasSpace { // Each spill discards only the older generation.
 			hasSpace = f.spillBuffers(ctx, isBlocked)
@@ -58,9 +84,6 @@ func (f *Flusher) runSpills(ctx context.Context) {
 
 // spillBuffers reports whether it has freed enough space.
 func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (hasSpace bool) {
-	if !includesFlushable && !f.isReplaying() {
-		return false
-	}
 	hadSpilled := f.config.Buffers.CountSpilledRanges(f.config.GetState()) > 0
 	var pending *writebuffer.Pending[writebuffer.Evictions]
 	err := f.closeSegment(ctx, func(last uint64) {
@@ -99,5 +122,16 @@ func (f *Flusher) CommitReplay(ctx context.Context, updates []writebuffer.Update
 	if len(rebased) == 0 {
 		return nil, nil
 	}
-	return f.config.Committer.CommitUpdates(ctx, rebased)
+	return f.commitUpdates(ctx, rebased)
+}
+
+// commitUpdates is Committer.CommitUpdates, and lets the unreadable ranges spill.
+func (f *Flusher) commitUpdates(ctx context.Context, updates []writebuffer.Update) (unreadable tree.SkippedRangesError, _ error) {
+	unreadable, err := f.config.Committer.CommitUpdates(ctx, updates)
+	for _, update := range updates {
+		if unreadable[update.Base.Index] != nil {
+			f.config.Buffers.MarkUnreadable(update.Base)
+		}
+	}
+	return unreadable, err
 }

@@ -240,7 +240,7 @@ func (r *Replayer) readStep(
 	var startedCount atomic.Int64
 	// The body returns no error, because a range that fails must not hold back the others.
 	_ = r.config.Scheduler.ForEach(ctx, readCount, readCount, func(ctx context.Context, _ int) error {
-		for shareBytes := step.limitBytes / int64(readCount); shareBytes > 0 && !step.isFull(); {
+		for shareBytes := step.limitBytes / int64(readCount); shareBytes > 0 && step.hasRoomForRange(); {
 			position := int(startedCount.Add(1)) - 1
 			if position >= len(pending) {
 				break

@@ -43,13 +43,16 @@ type replayStep struct {
 	mutex      sync.Mutex
 	blockBytes int64
 	decoded    record.DecodedSize
+	// fixedBytes is the memory for the streams of the first block of each range, which a step needs however short it is.
+	// It keeps further ranges out of the step, but ends no read: each step of a range rewrites the edges of all its streams.
+	fixedBytes int64
 }
 
 // add reports whether the step had room before the call.
 func (s *replayStep) add(blockBytes int64, decoded record.DecodedSize) (hadRoom bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hadRoom = !s.isFullLocked()
+	hadRoom = !s.exceedsLimit(0)
 	s.blockBytes += blockBytes
 	s.decoded.Add(decoded)
 	return hadRoom
@@ -57,15 +60,29 @@ func (s *replayStep) add(blockBytes int64, decoded record.DecodedSize) (hadRoom 
 
 func (s *replayStep) addRange() { s.add(rangeCostBytes, record.DecodedSize{}) }
 
+func (s *replayStep) addFixedBytes(sizeBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fixedBytes += sizeBytes
+}
+
+// isFull reports whether the step has no room for a further block.
 func (s *replayStep) isFull() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isFullLocked()
+	return s.exceedsLimit(0)
 }
 
-func (s *replayStep) isFullLocked() bool {
+func (s *replayStep) hasRoomForRange() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.exceedsLimit(s.fixedBytes)
+}
+
+// exceedsLimit requires the mutex.
+func (s *replayStep) exceedsLimit(addedMemoryBytes int64) bool {
 	factor := max(s.limitBytes/defaultStepBytes, 1)
-	limit := record.DecodedSize{PointCount: factor * replayStepSize.PointCount, MemoryBytes: factor * replayStepSize.MemoryBytes}
+	limit := record.DecodedSize{PointCount: factor * replayStepSize.PointCount, MemoryBytes: factor*replayStepSize.MemoryBytes - addedMemoryBytes}
 	return s.blockBytes >= s.limitBytes || s.decoded.Reaches(limit)
 }
 
@@ -118,14 +135,16 @@ func (r *rangeRead) reserveBlock(blockBytes int64) bool {
 
 func (r *rangeRead) addBlock(block []byte) error {
 	var decoded record.DecodedSize
+	knownCount := len(r.deltas)
 	err := segment.VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
-		previous := r.deltas[id]
-		if previous == nil {
-			decoded.MemoryBytes += replayedStreamBytes
-		}
 		decoded.Add(measureDelta(delta))
-		r.deltas[id] = append(previous, delta)
+		r.deltas[id] = append(r.deltas[id], delta)
 	})
+	if streamBytes := int64(len(r.deltas)-knownCount) * replayedStreamBytes; knownCount == 0 {
+		r.step.addFixedBytes(streamBytes)
+	} else {
+		decoded.MemoryBytes += streamBytes
+	}
 	r.step.add(int64(len(block))-r.reservedBytes, decoded)
 	r.sizeBytes += int64(len(block))
 	r.reservedBytes = 0

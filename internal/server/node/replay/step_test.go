@@ -128,6 +128,16 @@ func TestNextOwnerContinuesAfterTheCommittedStep(t *testing.T) {
 	require.Equal(t, []int{64, 64, 22}, blockCounts)
 }
 
+func TestStepOfALargeRangeHasSeveralBlocks(t *testing.T) {
+	const streamCount = 40_000
+	r, state := startReplay(t, makeBlock(t, streamCount, writeZeros(journaltest.MakeRegularTimes(0, 90))), 1, 100)
+	baseBytes := journaltest.MeasureLiveBytes()
+	update := r.readStep(t.Context(), state, r.listPending(state), &replayStep{limitBytes: defaultStepBytes})[0]
+	require.Less(t, journaltest.MeasureLiveBytes()-baseBytes, 112<<20)
+	require.EqualValues(t, 3, update.Sequence)
+	require.Len(t, update.Deltas, streamCount)
+}
+
 // BenchmarkReadReplayStep reads one step over loopback, without its flush.
 func BenchmarkReadReplayStep(b *testing.B) {
 	for _, test := range []struct {

@@ -52,6 +52,8 @@ type Set struct {
 	// takeCount counts the calls of takeQueue, so applyMutex also permits reading it.
 	takeCount uint64
 
+	// latestRanges maps an index to the *Range that Add last returned for it, until its Remove.
+	latestRanges sync.Map
 	// spilled has the latest epoch with a spill of each range, by index. Its value is immutable.
 	spilled atomic.Pointer[map[uint32]*Range]
 
@@ -71,6 +73,8 @@ type Range struct {
 	isStopped atomic.Bool
 	// spilledSequence is the last record whose mutations a spill has discarded. It changes only while mutex is held.
 	spilledSequence atomic.Uint64
+	// unreadableAt is the flushed position at which a flush or a replay could last not read the range, or nil.
+	unreadableAt atomic.Pointer[cluster.Position]
 	// sizeBytes is frozenBytes plus the size of the buffers.
 	sizeBytes atomic.Int64
 	// hasDeletion makes a flush include the range even if its buffers are empty: the deletion
@@ -85,8 +89,11 @@ type Range struct {
 	frozenSequence uint64
 	// frozenBytes is the range's part of the frozenBytes of its Set.
 	frozenBytes int64
-	// isFlushing is set while a Frozen shares frozen. After a spill, spilledFrozenBytes is the memory that only that Frozen retains.
-	isFlushing         bool
+	// isFlushing is set while frozen belongs to a Frozen.
+	isFlushing bool
+	// flushInput is what frozen was at the freeze, while an attempt to flush it may read it.
+	// After a spill, spilledFrozenBytes is the memory that only flushInput retains.
+	flushInput         Deltas
 	spilledFrozenBytes int64
 	isDiscarded        bool
 	undo               *undoCommit
@@ -137,6 +144,7 @@ func (b *Set) SizeBytes() int64 { return b.activeBytes.Load() + b.frozenBytes.Lo
 // Add adds a range that was assigned to the node.
 func (b *Set) Add(key cluster.RangeEpoch) *Range {
 	added := &Range{RangeEpoch: key, streams: map[series.StreamID]*memtable.Buffer{}}
+	b.latestRanges.Store(key.Range, added)
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.queue.addedRanges = append(b.queue.addedRanges, added)
@@ -146,6 +154,7 @@ func (b *Set) Add(key cluster.RangeEpoch) *Range {
 // Remove stops serving a range that has a new epoch. The next ApplyQueued discards its buffers.
 func (b *Set) Remove(removed *Range) {
 	removed.StopServing()
+	b.latestRanges.CompareAndDelete(removed.Range, removed)
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.queue.removedRanges = append(b.queue.removedRanges, removed)

@@ -20,6 +20,10 @@ type Update struct {
 	// Undone and RestoredExpiries are those of tree.RangeUpdate.
 	Undone           tree.DeletionSet
 	RestoredExpiries tree.ExpiryChanges
+	// OnRead, unless nil, is called once the flush has dropped its references to Deltas, including this one.
+	OnRead func()
+	// OnCommit, unless nil, receives the node's mirror after the transaction with the new root, which may have skipped it.
+	OnCommit func(*cluster.State)
 }
 
 // Evictions lists, by range index, the streams without a mutation since the previous flush or spill. The Set has forgotten them.
@@ -34,13 +38,7 @@ type Frozen struct {
 	Evicted  Evictions
 	set      *Set
 	sequence uint64
-	ranges   []frozenRange
-}
-
-// frozenRange keeps its deltas after a spill, because a running flush reads them.
-type frozenRange struct {
-	*Range
-	deltas Deltas
+	ranges   []*Range
 }
 
 // Pending is the result of a freeze or a spill that is still in the queue.
@@ -57,7 +55,7 @@ func (p *Pending[Result]) Wait() Result {
 
 // EnqueueFreeze begins a flush of the mutations so far, which must be exactly those of the records
 // up to sequence. The flush leaves out the ranges with inherited slices or spilled mutations, which must be
-// flushed first. The mutations stay visible to snapshots until Frozen.Drop.
+// flushed first. The mutations stay visible to snapshots until their commit.
 func (b *Set) EnqueueFreeze(state *cluster.State, sequence uint64) *Pending[*Frozen] {
 	pending := &Pending[*Frozen]{set: b}
 	b.enqueueBoundary(func() { pending.result = b.freezeBuffers(state, sequence) })
@@ -93,8 +91,8 @@ func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen, inclu
 		return
 	}
 	b.moveToFrozen(r, frozen.sequence)
-	r.isFlushing = true
-	frozen.ranges = append(frozen.ranges, frozenRange{r, r.frozen})
+	r.isFlushing, r.flushInput = true, r.frozen
+	frozen.ranges = append(frozen.ranges, r)
 }
 
 // moveToFrozen requires applyMutex and the mutex of r.
@@ -129,17 +127,54 @@ func (b *Set) evictIdleStreams(r *Range, evicted Evictions) {
 // isIdle reports whether r has no mutation in memory. It follows evictIdleStreams, with the same locks.
 func (r *Range) isIdle() bool { return len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil }
 
-// ListUpdates returns, in range order, the updates that state does not show as
-// committed, apart from those of ranges that were transferred.
+// ListUpdates begins an attempt to flush. It returns, in range order, the updates that state does not show as committed,
+// apart from those of ranges that were transferred. It removes the ranges whose mutations a spill has freed since the last attempt.
 func (f *Frozen) ListUpdates(state *cluster.State) []Update {
 	var updates []Update
-	for _, r := range f.ranges {
-		if base := state.Ranges[r.RangeEpoch.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < f.sequence {
-			updates = append(updates, Update{Base: base, Deltas: r.deltas, Sequence: f.sequence})
+	f.removeRanges(func(r *Range) bool {
+		if !f.needsCommit(r, state) {
+			return false
 		}
-	}
+		deltas := r.retainFlushInput()
+		if deltas == nil {
+			f.Spilled = append(f.Spilled, r.Range)
+			return true
+		}
+		dropIfCommitted := func(state *cluster.State) {
+			if !f.needsCommit(r, state) {
+				f.set.endFlush(r, true)
+			}
+		}
+		updates = append(updates, Update{
+			Base: state.Ranges[r.Range], Deltas: deltas, Sequence: f.sequence, OnRead: func() { f.set.releaseFlushInput(r) }, OnCommit: dropIfCommitted,
+		})
+		return false
+	})
 	slices.SortFunc(updates, func(a, b Update) int { return cmp.Compare(a.Base.Index, b.Base.Index) })
 	return updates
+}
+
+func (f *Frozen) needsCommit(r *Range, state *cluster.State) bool {
+	base := state.Ranges[r.Range]
+	return base.Epoch == r.Epoch && base.Flushed.Sequence < f.sequence
+}
+
+// retainFlushInput returns nil if a spill has freed the frozen mutations.
+func (r *Range) retainFlushInput() Deltas {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFlushing {
+		r.flushInput = r.frozen
+	}
+	return r.flushInput
+}
+
+// releaseFlushInput lets a spill free the frozen mutations of r, while their flush waits for uploads or for the config store.
+func (b *Set) releaseFlushInput(r *Range) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	b.frozenBytes.Add(-r.spilledFrozenBytes)
+	r.flushInput, r.spilledFrozenBytes = nil, 0
 }
 
 // Postpone removes a range from this flush. Its mutations stay visible to
@@ -160,32 +195,32 @@ func (f *Frozen) RemoveSpilled() {
 }
 
 func (f *Frozen) removeRanges(isRemoved func(*Range) bool) {
-	f.ranges = slices.DeleteFunc(f.ranges, func(r frozenRange) bool {
-		if !isRemoved(r.Range) {
+	f.ranges = slices.DeleteFunc(f.ranges, func(r *Range) bool {
+		if !isRemoved(r) {
 			return false
 		}
 		f.IsComplete = false
-		f.set.endFlush(r.Range, false)
+		f.set.endFlush(r, false)
 		return true
 	})
 }
 
-// Drop discards the mutations, once the node's mirror has no updates left.
+// Drop discards the remaining mutations, once the node's mirror has no updates left.
 func (f *Frozen) Drop() {
 	for _, r := range f.ranges {
-		f.set.endFlush(r.Range, true)
+		f.set.endFlush(r, true)
 	}
 }
 
 func (b *Set) endFlush(r *Range, dropsFrozen bool) {
+	b.releaseFlushInput(r)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	b.frozenBytes.Add(-r.spilledFrozenBytes)
 	if dropsFrozen && r.isFlushing {
 		r.frozen = nil
 		b.releaseFrozenBytes(r)
 	}
-	r.isFlushing, r.spilledFrozenBytes = false, 0
+	r.isFlushing = false
 }
 
 // releaseFrozenBytes requires the mutex of r.

@@ -27,7 +27,7 @@ func (b *Set) EnqueueSpill(state *cluster.State, sequence uint64, includesFlusha
 		var selected []*Range
 		for r := range b.ranges {
 			record := state.Ranges[r.Range]
-			if record.Epoch == r.Epoch && (includesFlushable || len(record.Pending) > 0 || r.hasSpilledMutations(record)) {
+			if record.Epoch == r.Epoch && (includesFlushable || r.isBlocked(record) || r.hasSpilledMutations(record)) {
 				spilled[r.Range], selected = r, append(selected, r)
 			}
 		}
@@ -48,16 +48,43 @@ func (b *Set) spillRange(r *Range, sequence uint64, evicted Evictions) {
 	}
 	if r.frozen != nil {
 		r.spilledSequence.Store(r.frozenSequence)
-		if r.isFlushing {
-			r.isFlushing, r.spilledFrozenBytes = false, r.frozenBytes
+		if r.isFlushing && r.flushInput != nil {
+			r.spilledFrozenBytes = r.frozenBytes
 			b.frozenBytes.Add(r.frozenBytes)
 		}
-		r.frozen = nil
+		r.frozen, r.isFlushing = nil, false
 		b.releaseFrozenBytes(r)
 	}
 	if b.evictIdleStreams(r, evicted); !r.isIdle() {
 		b.moveToFrozen(r, sequence)
 	}
+}
+
+// MarkUnreadable records that a flush or a replay has failed to read the root of base. The range can then spill, until it advances.
+func (b *Set) MarkUnreadable(base *cluster.Range) {
+	if r, isFound := b.latestRanges.Load(base.Index); isFound {
+		r.(*Range).unreadableAt.Store(new(base.Flushed))
+	}
+}
+
+// isBlocked reports whether the range cannot flush, for a reason that slower producers would not remove.
+func (r *Range) isBlocked(record *cluster.Range) bool {
+	unreadableAt := r.unreadableAt.Load()
+	return len(record.Pending) > 0 || unreadableAt != nil && *unreadableAt == record.Flushed
+}
+
+// MeasureUnflushable returns the memory of the ranges that a flush would not free. hasBlockedRange
+// reports that one of them has inherited slices or is unreadable, and not only spilled mutations.
+func (b *Set) MeasureUnflushable(state *cluster.State) (sizeBytes int64, hasBlockedRange bool) {
+	for _, value := range b.latestRanges.Range {
+		r := value.(*Range)
+		record := state.Ranges[r.Range]
+		isBlocked := record.Epoch == r.Epoch && r.isBlocked(record)
+		if isBlocked || r.hasSpilledMutations(record) {
+			sizeBytes, hasBlockedRange = sizeBytes+r.sizeBytes.Load(), hasBlockedRange || isBlocked
+		}
+	}
+	return sizeBytes, hasBlockedRange
 }
 
 // hasSpilledMutations reports whether the root of record lacks mutations that the buffers of r have discarded.

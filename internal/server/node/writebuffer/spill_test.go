@@ -75,3 +75,61 @@ func TestSpill(t *testing.T) {
 		})
 	}
 }
+
+func TestSpillFreesWhatAFlushHasRead(t *testing.T) {
+	for _, spillsFirst := range []bool{false, true} {
+		f := newFixture()
+		f.writePoint(1)
+		frozen := f.set.EnqueueFreeze(f.state, 1).Wait()
+		generationBytes, update := f.set.SizeBytes(), frozen.ListUpdates(f.state)[0]
+		if spillsFirst {
+			f.writeAndSpill(2)
+			update.OnRead()
+		} else {
+			update.OnRead()
+			f.writeAndSpill(2)
+		}
+		require.Equal(t, generationBytes, f.set.SizeBytes())
+		require.Empty(t, frozen.ListUpdates(f.state), "a further attempt must not commit the position without its mutations")
+		require.Equal(t, []uint32{0}, frozen.Spilled)
+		require.False(t, frozen.IsComplete)
+		frozen.Drop()
+		require.Equal(t, 1, f.countVisibleDeltas(), "the newer generation stays")
+	}
+}
+
+func TestRangeIsFreedAtItsCommit(t *testing.T) {
+	f := newFixture()
+	f.writePoint(1)
+	frozen := f.set.EnqueueFreeze(f.state, 1).Wait()
+	update := frozen.ListUpdates(f.state)[0]
+	update.OnRead()
+	update.OnCommit(f.state) // The transaction has skipped the range.
+	require.Equal(t, 1, f.countVisibleDeltas())
+
+	update = frozen.ListUpdates(f.state)[0]
+	require.Len(t, update.Deltas[streamID], 1)
+	update.OnRead()
+	f.state.Ranges[0] = f.state.Ranges[0].Advance(nil, 1)
+	update.OnCommit(f.state)
+	require.Zero(t, f.set.SizeBytes())
+	require.Empty(t, frozen.ListUpdates(f.state))
+	require.True(t, frozen.IsComplete)
+}
+
+func TestUnreadableRangeSpillsUntilItAdvances(t *testing.T) {
+	f := newFixture()
+	f.writePoint(1)
+	f.set.ApplyQueued()
+	f.set.MarkUnreadable(f.state.Ranges[0])
+	sizeBytes, hasBlockedRange := f.set.MeasureUnflushable(f.state)
+	require.Equal(t, f.set.SizeBytes(), sizeBytes)
+	require.True(t, hasBlockedRange)
+	f.set.EnqueueSpill(f.state, 1, false).Wait()
+	f.set.EnqueueSpill(f.state, 2, false).Wait()
+	require.Equal(t, []cluster.Slice{{Journal: 1, Epoch: 1, End: 1}}, f.listSlices())
+
+	f.state.Ranges[0] = f.state.Ranges[0].Advance(nil, 1)
+	_, hasBlockedRange = f.set.MeasureUnflushable(f.state)
+	require.False(t, hasBlockedRange)
+}

@@ -1,6 +1,8 @@
 package blobio
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/semaphore"
@@ -50,18 +52,12 @@ func (s *Source) ReadMany(ctx context.Context, blobs []*Pointer, consume func(in
 				}
 				defer responseBytes.Release(sizeBytes)
 			}
-			data, err := s.ReadRange(groupContext, &request.Pointer)
-			if series.HasCode(err, series.CodeDataLoss) {
-				return nil
-			} else if err != nil {
+			data, err := s.readUnlessMissing(groupContext, &request.Pointer)
+			if data == nil {
 				return err
 			}
 			return admission.RunInClass(groupContext, class, func(context.Context) error {
-				for _, index := range request.blobIndexes {
-					if blob := request.SliceBlob(data, blobs[index]); CheckBlob(blobs[index], blob) == nil {
-						consume(index, blob)
-					}
-				}
+				request.visitIntactBlobs(data, blobs, consume)
 				return nil
 			})
 		})
@@ -70,4 +66,40 @@ func (s *Source) ReadMany(ctx context.Context, blobs []*Pointer, consume func(in
 		return err
 	}
 	return admission.Yield(ctx)
+}
+
+// ReadCopies is ReadMany for a task that keeps the blobs, and has its own limit on requests. It returns nil for a damaged blob.
+func (s *Source) ReadCopies(ctx context.Context, blobs []*Pointer) ([][]byte, error) {
+	if len(blobs) == 0 {
+		return nil, nil
+	}
+	admission.Release(ctx)
+	copies, requests := make([][]byte, len(blobs)), planRequests(blobs, maxSharedGapBytes, maxReadBytes)
+	err := s.Executor.ForEach(len(requests), s.MaxConcurrentReads, func(requestIndex int) error {
+		request := &requests[requestIndex]
+		data, err := s.readUnlessMissing(ctx, &request.Pointer)
+		if data != nil {
+			request.visitIntactBlobs(data, blobs, func(index int, blob []byte) { copies[index] = bytes.Clone(blob) })
+		}
+		return err
+	})
+	return copies, cmp.Or(err, admission.Yield(ctx))
+}
+
+// readUnlessMissing is ReadRange, but returns neither data nor an error if the object is missing or too short.
+func (s *Source) readUnlessMissing(ctx context.Context, span *Pointer) ([]byte, error) {
+	data, err := s.ReadRange(ctx, span)
+	if series.HasCode(err, series.CodeDataLoss) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// visitIntactBlobs calls visit with each of blobs that data, the response to r, holds with its checksum.
+func (r *readRequest) visitIntactBlobs(data []byte, blobs []*Pointer, visit func(index int, blob []byte)) {
+	for _, index := range r.blobIndexes {
+		if blob := r.SliceBlob(data, blobs[index]); CheckBlob(blobs[index], blob) == nil {
+			visit(index, blob)
+		}
+	}
 }

@@ -33,16 +33,25 @@ type sharingStore struct {
 // ShareReads returns a view of objects for independent tasks that will read within the byte ranges
 // expected. Nearby ranges share one request, which has ctx. If that fails, each task sends its own.
 func ShareReads(ctx context.Context, objects objectstore.Store, expected []*Pointer) objectstore.Store {
-	store := sharingStore{Store: objects, ctx: ctx}
-	var sizeBytes int64
+	spans, _ := planSharedSpans(expected)
+	return sharingStore{Store: objects, ctx: ctx, spans: spans}
+}
+
+// MeasureSharedReads returns the most memory that the result of ShareReads holds.
+func MeasureSharedReads(expected []*Pointer) int64 {
+	_, sizeBytes := planSharedSpans(expected)
+	return sizeBytes
+}
+
+func planSharedSpans(expected []*Pointer) (spans []*sharedSpan, sizeBytes int64) {
 	for _, request := range planRequests(expected, maxSharedGapBytes, maxReadBytes) {
-		sizeBytes += int64(request.Length)
-		if sizeBytes > maxSharedBytes {
+		if sizeBytes+int64(request.Length) > maxSharedBytes {
 			break
 		}
-		store.spans = append(store.spans, &sharedSpan{Pointer: request.Pointer, isFinished: make(chan struct{})})
+		sizeBytes += int64(request.Length)
+		spans = append(spans, &sharedSpan{Pointer: request.Pointer, isFinished: make(chan struct{})})
 	}
-	return store
+	return spans, sizeBytes
 }
 
 func (s sharingStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {

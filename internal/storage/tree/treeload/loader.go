@@ -19,6 +19,8 @@ type Loader struct {
 	ExpectsMissingObjects bool
 	// Prefetched holds nodes that are already parsed.
 	Prefetched map[treeformat.Pointer][]treeformat.Entry
+	// PrefetchedBlobs holds the checked bytes of nodes and leaves.
+	PrefetchedBlobs map[treeformat.Pointer][]byte
 	// NeedsLeaves, if not nil, selects the nodes of height 1 that are read together with their leaves.
 	NeedsLeaves func(*treeformat.Entry) bool
 }
@@ -50,23 +52,30 @@ type Content struct {
 	SpanData [][]byte // The bytes of the entry's leaf spans, if they were read.
 }
 
-// findCached returns the content of target, and whether it needs no read.
-func (l *Loader) findCached(target *treeformat.Entry) (result Content, found bool) {
-	if target.Height == 0 {
-		result.Block, found = GetCached[[]byte](l.Store, &target.Pointer)
-	} else if result.Children, found = l.Prefetched[target.Pointer]; !found {
+// FindCached returns the content of target, and whether it needs no read.
+func (l *Loader) FindCached(target *treeformat.Entry) (result Content, found bool) {
+	if result.Children, found = l.Prefetched[target.Pointer]; found {
+		return result, true
+	}
+	blob, found := l.PrefetchedBlobs[target.Pointer]
+	if !found {
 		switch value := l.Store.getCachedValue(&target.Pointer).(type) {
 		case []treeformat.Entry:
 			return Content{Children: value}, true
-		case []byte: // See LoadMany.
-			children, err := treeformat.ParseNode(value, target.Height)
-			if err == nil && !l.SkipsCache {
-				l.Store.PutCached(target.Pointer, CacheItem{children, treeformat.MeasureEntries(children)})
-			}
-			return Content{Children: children}, err == nil
+		case []byte: // LoadMany caches nodes like leaves.
+			blob = value
+		default:
+			return Content{}, false
 		}
 	}
-	return result, found
+	if target.Height == 0 {
+		return Content{Block: blob}, true
+	}
+	children, err := treeformat.ParseNode(blob, target.Height)
+	if err == nil && !l.SkipsCache {
+		l.Store.PutCached(target.Pointer, CacheItem{children, treeformat.MeasureEntries(children)})
+	}
+	return Content{Children: children}, err == nil
 }
 
 // LoadEntries returns the content of each entry. It caches leaves only if
@@ -77,7 +86,7 @@ func (l *Loader) LoadEntries(entries []*treeformat.Entry, cachesLeaves bool) ([]
 	var missing []*treeformat.Entry
 	for index, target := range entries {
 		var found bool
-		if contents[index], found = l.findCached(target); !found {
+		if contents[index], found = l.FindCached(target); !found {
 			missingIndexes, missing = append(missingIndexes, index), append(missing, target)
 		}
 	}

@@ -10,10 +10,10 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/workgroup"
 )
 
-// The limits of a flush and of a walk.
+// The limits of a walk.
 const (
 	MaxConcurrentRanges = 32
-	// StreamsPerBatch bounds the nodes that a range holds in memory.
+	// StreamsPerBatch is the number of streams whose blobs a flush stores together, and which share their reads.
 	StreamsPerBatch = 64
 )
 

@@ -10,16 +10,8 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 )
 
-func newInheritedFleet(t *testing.T, streamCount int) *fleet {
-	f := newUnflushedFleet(t, streamCount)
-	for index := range f.updates {
-		f.updates[index].IsInherited = true
-	}
-	return f
-}
-
-func TestInheritedRangesShareTheirReads(t *testing.T) {
-	f := newInheritedFleet(t, 625)
+func TestRangesShareTheirReads(t *testing.T) {
+	f := newUnflushedFleet(t, 625)
 	var readCount atomic.Int64
 	roots, err := f.flushIntercepted(FlushHooks{}, func(request treeformat.Pointer) error {
 		if request.Length > 0 {
@@ -34,7 +26,7 @@ func TestInheritedRangesShareTheirReads(t *testing.T) {
 
 func TestFailedSharedReadLeavesOutNoRange(t *testing.T) {
 	const rangeCount = 16
-	f := newInheritedFleet(t, rangeCount)
+	f := newUnflushedFleet(t, rangeCount)
 	var hasFailed atomic.Bool
 	roots, err := f.flushIntercepted(FlushHooks{}, func(request treeformat.Pointer) error {
 		if request.Length > 0 && hasFailed.CompareAndSwap(false, true) {
