@@ -1328,7 +1328,10 @@ type SliceFilter struct {
 	// The replica raises the start of the interval instead.
 	IsBackward bool `protobuf:"varint,4,opt,name=is_backward,json=isBackward,proto3" json:"is_backward,omitempty"`
 	// From format version 4. Selects no mutation, but one block in the form of SegmentIndex.marks.
-	SelectsMarks  bool `protobuf:"varint,5,opt,name=selects_marks,json=selectsMarks,proto3" json:"selects_marks,omitempty"`
+	SelectsMarks bool `protobuf:"varint,5,opt,name=selects_marks,json=selectsMarks,proto3" json:"selects_marks,omitempty"`
+	// Without a stream, these 16-byte IDs bound the selected streams, inclusively, and let the replica set next_stream. Release 0.5.0 ignores them.
+	FirstStream   []byte `protobuf:"bytes,6,opt,name=first_stream,json=firstStream,proto3" json:"first_stream,omitempty"`
+	LastStream    []byte `protobuf:"bytes,7,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,10 +1401,26 @@ func (x *SliceFilter) GetSelectsMarks() bool {
 	return false
 }
 
+func (x *SliceFilter) GetFirstStream() []byte {
+	if x != nil {
+		return x.FirstStream
+	}
+	return nil
+}
+
+func (x *SliceFilter) GetLastStream() []byte {
+	if x != nil {
+		return x.LastStream
+	}
+	return nil
+}
+
 type FilterResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        FilterResult_Status    `protobuf:"varint,1,opt,name=status,proto3,enum=phasordb.v1.FilterResult_Status" json:"status,omitempty"`
-	Interval      *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"` // The blocks have every mutation of these timestamps.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Status   FilterResult_Status    `protobuf:"varint,1,opt,name=status,proto3,enum=phasordb.v1.FilterResult_Status" json:"status,omitempty"`
+	Interval *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"` // The blocks have every mutation of these timestamps.
+	// If not empty, the blocks omit the streams from this ID on.
+	NextStream    []byte `protobuf:"bytes,3,opt,name=next_stream,json=nextStream,proto3" json:"next_stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1446,6 +1465,13 @@ func (x *FilterResult) GetStatus() FilterResult_Status {
 func (x *FilterResult) GetInterval() *Interval {
 	if x != nil {
 		return x.Interval
+	}
+	return nil
+}
+
+func (x *FilterResult) GetNextStream() []byte {
+	if x != nil {
+		return x.NextStream
 	}
 	return nil
 }
@@ -2424,17 +2450,22 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
 	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\x120\n" +
 	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\x12\x1b\n" +
-	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xbb\x01\n" +
+	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xff\x01\n" +
 	"\vSliceFilter\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vis_backward\x18\x04 \x01(\bR\n" +
 	"isBackward\x12#\n" +
-	"\rselects_marks\x18\x05 \x01(\bR\fselectsMarks\"\xc5\x01\n" +
+	"\rselects_marks\x18\x05 \x01(\bR\fselectsMarks\x12!\n" +
+	"\ffirst_stream\x18\x06 \x01(\fR\vfirstStream\x12\x1f\n" +
+	"\vlast_stream\x18\a \x01(\fR\n" +
+	"lastStream\"\xe6\x01\n" +
 	"\fFilterResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .phasordb.v1.FilterResult.StatusR\x06status\x121\n" +
-	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\"H\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1f\n" +
+	"\vnext_stream\x18\x03 \x01(\fR\n" +
+	"nextStream\"H\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_COMPLETE\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_RELEASED\x10\x01\x12\x14\n" +

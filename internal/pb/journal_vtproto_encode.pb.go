@@ -880,6 +880,13 @@ func (m *FilterResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NextStream) > 0 {
+		i -= len(m.NextStream)
+		copy(dAtA[i:], m.NextStream)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextStream)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Interval != nil {
 		size, err := m.Interval.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1500,6 +1507,10 @@ func (m *FilterResult) SizeVT() (n int) {
 	}
 	if m.Interval != nil {
 		l = m.Interval.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NextStream)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

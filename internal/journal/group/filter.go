@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 // ErrReleased means that a range has flushed more than the caller's record of it shows, and the replicas have freed that.
 var ErrReleased = errors.New("the slice is released")
 
-// Filter returns the mutations that filter selects from all pending slices of base, oldest
+// Filter returns the mutations of one stream that filter selects from all pending slices of base, oldest
 // first. They are complete only in interval, which can be shorter than that of filter.
 func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cluster.Range, filter *pb.SliceFilter,
 ) (deltas map[series.StreamID][]memtable.Delta, interval series.Interval, _ error) {
@@ -42,6 +43,34 @@ func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cl
 		}
 	}
 	return deltas, interval, nil
+}
+
+// ReadIdentities returns deltas with the existence and the metadata of the streams from first to last, for all pending slices of base.
+func (r *SliceReader) ReadIdentities(ctx context.Context, state *cluster.State, base *cluster.Range, first, last series.StreamID,
+) (map[series.StreamID][]memtable.Delta, error) {
+	deltas := map[series.StreamID][]memtable.Delta{}
+	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
+		for pageStart := first[:]; len(pageStart) > 0 && !protocol.NewSliceCursor(base).IsDone(); {
+			cursor := protocol.NewSliceCursor(base)
+			cursor.Filter = &pb.SliceFilter{FirstStream: pageStart, LastStream: last[:]}
+			response, err := r.filterSlice(ctx, state, cursor)
+			if err != nil {
+				return nil, err
+			}
+			for _, block := range response.Blocks {
+				err := segment.VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
+					if bytes.Compare(pageStart, id[:]) <= 0 && bytes.Compare(id[:], last[:]) <= 0 { // A replica of release 0.5.0 sends all streams.
+						deltas[id] = append(deltas[id], delta)
+					}
+				})
+				if err != nil {
+					return nil, err
+				}
+			}
+			pageStart = response.FilterResult.NextStream
+		}
+	}
+	return deltas, nil
 }
 
 func (r *SliceReader) filterSlice(ctx context.Context, state *cluster.State, cursor *protocol.SliceCursor,

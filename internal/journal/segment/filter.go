@@ -9,14 +9,13 @@ import (
 
 	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	// maxFilterBytes is the highest SliceFilter.MaxBytes that has an effect.
 	maxFilterBytes = 4 << 20
-	// maxExcessBytes bounds what no shorter interval can avoid: identities, or the mutations that span one timestamp.
+	// maxExcessBytes bounds what no smaller part can avoid: the identity of one stream, or the mutations that span one timestamp.
 	maxExcessBytes = 4 << 20
 	// itemOverheadBytes is the memory of a delta, a chunk or a deletion on the node, apart from its encoding.
 	itemOverheadBytes = 256
@@ -37,10 +36,10 @@ type Filter interface {
 	// ListStreams returns the selected streams, or nil for all.
 	ListStreams() []series.StreamID
 	// AddBlock adds the block of the records up to sequence, without retaining it. The order of the calls is
-	// arbitrary. identityDigest is zero unless the block is that of a whole segment.
+	// that of the journal for identities, and otherwise arbitrary. identityDigest is zero unless the block is that of a whole segment.
 	AddBlock(block []byte, sequence, identityDigest uint64) error
-	// GetResult returns the filtered blocks in journal order, and the interval in which they are complete.
-	GetResult() (blocks [][]byte, interval series.Interval)
+	// GetResult returns the filtered blocks in journal order, and how far they are complete.
+	GetResult() (blocks [][]byte, result *pb.FilterResult)
 }
 
 // NewFilter returns an empty Filter.
@@ -49,7 +48,7 @@ func NewFilter(request *pb.SliceFilter) (Filter, error) {
 		return markFilter{new(dedup.Table)}, nil
 	}
 	if len(request.Stream) == 0 {
-		return new(identityFilter), nil
+		return newIdentityFilter(request)
 	}
 	id, err := uuid.FromBytes(request.Stream)
 	if err != nil {
@@ -81,49 +80,4 @@ func encodeBlocks(deltas []filteredDelta) (blocks [][]byte) {
 		}
 	}
 	return blocks
-}
-
-// identityFilter selects the existence and the metadata of all streams.
-type identityFilter struct {
-	deltas    []filteredDelta
-	sizeBytes int
-}
-
-// OrderBlocks omits a block that repeats an earlier one, unless a stream was deleted in between.
-func (f *identityFilter) OrderBlocks(summaries []BlockSummary) (indexes []int) {
-	isKnown := map[uint64]bool{}
-	for index, summary := range summaries {
-		if summary.IdentityDigest == 0 {
-			clear(isKnown)
-		}
-		if !isKnown[summary.IdentityDigest] {
-			indexes = append(indexes, index)
-		}
-		isKnown[summary.IdentityDigest] = true
-	}
-	return indexes
-}
-
-func (f *identityFilter) NeedsBlock(BlockSummary) bool { return true }
-
-func (f *identityFilter) NeedsRecord(outline *Outline, recordIndex int) bool {
-	return outline.recordIntervals[recordIndex] == series.AllTime
-}
-
-func (f *identityFilter) ListStreams() []series.StreamID { return nil }
-
-func (f *identityFilter) AddBlock(block []byte, sequence, _ uint64) error {
-	err := VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
-		encoded := delta.SelectIdentity().AppendWithReplacedTags(nil)
-		f.deltas = append(f.deltas, filteredDelta{sequence, id, encoded})
-		f.sizeBytes += itemOverheadBytes + len(encoded)
-	})
-	if err == nil && f.sizeBytes > maxFilterBytes+maxExcessBytes {
-		return ErrResultTooLarge
-	}
-	return err
-}
-
-func (f *identityFilter) GetResult() ([][]byte, series.Interval) {
-	return encodeBlocks(f.deltas), series.AllTime
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/dedup"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -73,6 +74,6 @@ func (markFilter) ListStreams() []series.StreamID { return nil }
 
 func (markFilter) AddBlock([]byte, uint64, uint64) error { return nil }
 
-func (f markFilter) GetResult() ([][]byte, series.Interval) {
-	return [][]byte{limitRequests(*f.marks, maxSliceRequestMarks).EncodeSummary()}, series.AllTime
+func (f markFilter) GetResult() ([][]byte, *pb.FilterResult) {
+	return [][]byte{limitRequests(*f.marks, maxSliceRequestMarks).EncodeSummary()}, &pb.FilterResult{Interval: pb.NewInterval(series.AllTime)}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -150,10 +151,10 @@ func (f *pointFilter) findLength() (length uint64, found bool) {
 	return 0, false
 }
 
-func (f *pointFilter) GetResult() ([][]byte, series.Interval) {
+func (f *pointFilter) GetResult() ([][]byte, *pb.FilterResult) {
 	deltas := make([]filteredDelta, len(f.selected))
 	for index, selected := range f.selected {
 		deltas[index] = filteredDelta{selected.sequence, f.id, selected.delta.AppendBinary(nil)}
 	}
-	return encodeBlocks(deltas), f.interval
+	return encodeBlocks(deltas), &pb.FilterResult{Interval: pb.NewInterval(f.interval)}
 }

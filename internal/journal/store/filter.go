@@ -85,13 +85,16 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 		store: s, journal: cluster.JournalID(request.Journal), requested: span.FromMessage(request.Span),
 		key: cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}, filter: filter, needsMarks: request.Filter.SelectsMarks,
 	}
-	err = read.run(ctx, int(min(max(request.Filter.MaxBytes/bytesPerWorker, 1), maxFilterWorkers)))
+	workerCount := 1
+	if len(request.Filter.Stream) > 0 || read.needsMarks { // Identities need their blocks in order.
+		workerCount = int(min(max(request.Filter.MaxBytes/bytesPerWorker, 1), maxFilterWorkers))
+	}
+	err = read.run(ctx, workerCount)
 	result := new(pb.FilterResult)
 	response := &pb.ReadSliceResponse{Span: request.Span, FilterResult: result}
 	switch {
 	case err == nil:
-		blocks, interval := filter.GetResult()
-		response.Blocks, result.Interval = blocks, pb.NewInterval(interval)
+		response.Blocks, response.FilterResult = filter.GetResult()
 	case errors.Is(err, errReleased):
 		result.Status = pb.FilterResult_STATUS_RELEASED
 	case errors.Is(err, segment.ErrResultTooLarge):

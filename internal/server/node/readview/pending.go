@@ -3,8 +3,9 @@ package readview
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
+
+	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
@@ -13,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -24,7 +26,7 @@ type pendingSlices struct {
 	selected *selectedIdentities // It may be nil.
 }
 
-// selectedIdentities lets the streams of a view share one read of the identities, which a replica sends only for the whole range.
+// selectedIdentities lets the streams of a view share one read of their identities.
 type selectedIdentities struct {
 	ids   []series.StreamID
 	mutex task.Mutex
@@ -35,7 +37,7 @@ type selectedIdentities struct {
 // openPendingSlices returns a reader for the streams of ids, or for all streams if ids is nil.
 func (s *Source) openPendingSlices(state *cluster.State, record *cluster.Range, ids []series.StreamID) tree.PendingMutations {
 	pending := pendingSlices{source: s, state: state, record: record}
-	if ids != nil {
+	if len(ids) > 0 {
 		pending.selected = &selectedIdentities{ids: ids, mutex: s.Scheduler.NewMutex()}
 	}
 	return pending
@@ -44,9 +46,14 @@ func (s *Source) openPendingSlices(state *cluster.State, record *cluster.Range, 
 func (p pendingSlices) ReadSection(
 	ctx context.Context, request tree.SectionRequest,
 ) ([]memtable.Delta, series.Interval, error) {
-	deltas, interval, err := p.filterSlices(ctx, &pb.SliceFilter{
-		Stream: request.ID[:], Interval: pb.NewInterval(request.Interval),
-		IsBackward: request.IsBackward, MaxBytes: int64(request.MaxBytes),
+	filter := &pb.SliceFilter{
+		Stream: request.ID[:], Interval: pb.NewInterval(request.Interval), IsBackward: request.IsBackward, MaxBytes: int64(request.MaxBytes),
+	}
+	var deltas writebuffer.Deltas
+	var interval series.Interval
+	err := p.readSlices(ctx, func(ctx context.Context) (err error) {
+		deltas, interval, err = p.source.Slices.Filter(ctx, p.state, p.record, filter)
+		return err
 	})
 	return deltas[request.ID], interval, err
 }
@@ -54,15 +61,14 @@ func (p pendingSlices) ReadSection(
 func (p pendingSlices) ReadIdentities(ctx context.Context) (writebuffer.Deltas, error) {
 	selected := p.selected
 	if selected == nil {
-		deltas, _, err := p.filterSlices(ctx, new(pb.SliceFilter))
-		return deltas, err
+		return p.readIdentitiesBetween(ctx, uuid.Nil, uuid.Max)
 	}
 	if !selected.mutex.LockUnlessDone(ctx) {
 		return nil, ctx.Err()
 	}
 	defer selected.mutex.Unlock()
 	if selected.deltas == nil {
-		deltas, _, err := p.filterSlices(ctx, new(pb.SliceFilter))
+		deltas, err := p.readIdentitiesBetween(ctx, slices.MinFunc(selected.ids, treeformat.CompareIDs), slices.MaxFunc(selected.ids, treeformat.CompareIDs))
 		if err != nil {
 			return nil, err
 		}
@@ -73,24 +79,29 @@ func (p pendingSlices) ReadIdentities(ctx context.Context) (writebuffer.Deltas, 
 			}
 		}
 	}
-	return maps.Clone(selected.deltas), nil
+	return selected.deltas, nil
 }
 
-// filterSlices ends with a read barrier, because an answer needs one that follows each of its reads.
-func (p pendingSlices) filterSlices(
-	ctx context.Context, filter *pb.SliceFilter,
-) (writebuffer.Deltas, series.Interval, error) {
+func (p pendingSlices) readIdentitiesBetween(ctx context.Context, first, last series.StreamID) (deltas writebuffer.Deltas, _ error) {
+	err := p.readSlices(ctx, func(ctx context.Context) (err error) {
+		deltas, err = p.source.Slices.ReadIdentities(ctx, p.state, p.record, first, last)
+		return err
+	})
+	return deltas, err
+}
+
+// readSlices ends with a read barrier, because an answer needs one that follows each of its reads.
+func (p pendingSlices) readSlices(ctx context.Context, read func(context.Context) error) error {
 	s := p.source
 	ctx, cancel := s.Scheduler.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if err := p.waitForConfirmedStore(ctx); err != nil {
-		return nil, series.Interval{}, err
+		return err
 	}
-	deltas, interval, err := s.Slices.Filter(ctx, p.state, p.record, filter)
-	if err != nil {
-		return nil, interval, p.waitForNewerRoot(ctx, err)
+	if err := read(ctx); err != nil {
+		return p.waitForNewerRoot(ctx, err)
 	}
-	return deltas, interval, s.Writer.ConfirmOpen(ctx)
+	return s.Writer.ConfirmOpen(ctx)
 }
 
 // waitForConfirmedStore keeps a new node with a wrong object store from reporting the inherited root as lost.

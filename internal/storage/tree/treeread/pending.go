@@ -2,6 +2,7 @@ package treeread
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -29,6 +30,7 @@ type PendingMutations interface {
 	// interval, which is a non-empty prefix of request.Interval, or a suffix if request.IsBackward.
 	ReadSection(ctx context.Context, request SectionRequest) (deltas []memtable.Delta, interval series.Interval, _ error)
 	// ReadIdentities returns deltas of all streams, of which only DeletesStream, Stream and HasPoints are valid.
+	// The caller must not modify the map.
 	ReadIdentities(ctx context.Context) (map[series.StreamID][]memtable.Delta, error)
 }
 
@@ -77,23 +79,31 @@ func (state RangeState) LoadIdentities(ctx context.Context) (_ RangeState, err e
 	if state.Pending == nil {
 		return state, nil
 	}
-	var deltas map[series.StreamID][]memtable.Delta
-	admission.WaitForIO(ctx, func() { deltas, err = state.Pending.ReadIdentities(ctx) })
+	pending, err := state.readIdentities(ctx)
 	if err != nil {
 		return state, err
 	}
+	deltas := make(map[series.StreamID][]memtable.Delta, max(len(pending), len(state.Deltas)))
+	maps.Copy(deltas, pending)
 	for id, later := range state.Deltas {
-		deltas[id] = append(deltas[id], later...)
+		deltas[id] = append(slices.Clip(deltas[id]), later...)
 	}
 	state.Pending, state.Deltas = nil, deltas
 	return state, nil
 }
 
+func (state RangeState) readIdentities(ctx context.Context) (deltas map[series.StreamID][]memtable.Delta, err error) {
+	admission.WaitForIO(ctx, func() { deltas, err = state.Pending.ReadIdentities(ctx) })
+	return deltas, err
+}
+
 func (p *pendingStream) readMetadata(ctx context.Context) (series.Stream, error) {
-	state, err := p.state.LoadIdentities(ctx)
+	pending, err := p.state.readIdentities(ctx)
 	if err != nil {
 		return series.Stream{}, err
 	}
+	state := p.state
+	state.Pending, state.Deltas = nil, map[series.StreamID][]memtable.Delta{p.id: slices.Concat(pending[p.id], state.Deltas[p.id])}
 	reader, err := p.store.OpenStream(ctx, state, p.id)
 	if err != nil {
 		return series.Stream{}, err
