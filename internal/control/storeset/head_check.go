@@ -99,8 +99,11 @@ func (m *Member) checkEntries(ctx context.Context, expected expectation, entries
 		case err == nil:
 			before, _ := saved.Stores.FindStore(expected.store.Name)
 			isFromJoin := !expected.store.AwaitsCheckpoint || before.JoinNumber >= expected.store.JoinNumber
-			isReverted := head.IsDetached(saved) && (head.HasOlderLink() || !expected.mayLackHead)
-			return m.reportOutdated(expected, saved.Revision >= expected.minRevision && isFromJoin && !isReverted, nil)
+			isCurrent := saved.Revision >= expected.minRevision && isFromJoin
+			// A detached head without an older link proves as little as no head: it can have been in transit to an empty volume.
+			if !isCurrent || !head.IsDetached(saved) || head.HasOlderLink() {
+				return m.reportOutdated(expected, isCurrent && !head.IsDetached(saved), nil)
+			}
 		case errors.Is(err, objectstore.ErrNotFound):
 			return nil // Another writer has accepted and replaced it.
 		case !errors.Is(err, checkpoint.ErrDamaged):

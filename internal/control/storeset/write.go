@@ -9,8 +9,8 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
-func (s *Set) selectWritable() []cluster.Store {
-	return s.SelectStores(cluster.StoreSynchronized, cluster.StoreJoining)
+func selectWritable(list cluster.StoreList) []cluster.Store {
+	return list.Select(cluster.StoreSynchronized, cluster.StoreJoining)
 }
 
 // Put implements objectstore.Store. It waits until each store has the object or has left.
@@ -25,13 +25,14 @@ func (s *Set) Put(ctx context.Context, name string, data []byte) error {
 	var finished []cluster.Store
 	// A store can begin to join meanwhile, and its copy of the older objects may miss this one.
 	for {
-		remaining := slices.DeleteFunc(s.selectWritable(), func(store cluster.Store) bool {
+		list := s.GetList(s.configStore.Snapshot())
+		remaining := slices.DeleteFunc(selectWritable(list), func(store cluster.Store) bool {
 			return slices.ContainsFunc(finished, func(other cluster.Store) bool {
 				return other.Name == store.Name && other.JoinNumber == store.JoinNumber
 			})
 		})
 		if len(remaining) == 0 {
-			return s.confirmOrDefer(ctx, name)
+			return s.confirmOrDefer(ctx, name, list.JoinCount)
 		}
 		if err := s.callEachWithSize(ctx, remaining, len(data), put); err != nil && !errors.Is(err, ErrLeft) {
 			return err
@@ -51,5 +52,5 @@ func (s *Set) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 // Delete implements objectstore.Store, for objects that no root or snapshot reaches. GetCollectorView deletes the others.
 func (s *Set) Delete(ctx context.Context, names []string) error {
 	names = slices.Clone(names)
-	return s.CallEach(ctx, s.selectWritable(), func(ctx context.Context, member *Member) error { return member.Delete(ctx, names) })
+	return s.CallEach(ctx, selectWritable(s.GetList(s.configStore.Snapshot())), func(ctx context.Context, member *Member) error { return member.Delete(ctx, names) })
 }

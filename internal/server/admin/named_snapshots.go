@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -47,7 +48,11 @@ func (s *Service) CaptureRanges(ctx context.Context, request *pb.CaptureRangesRe
 		return nil, err
 	}
 	objectPrefix := fmt.Sprintf("%s%016x", snapshot.FormatPrefix(series.SnapshotID(request.Snapshot)), s.scheduler.Random().Uint64())
+	ctx, uploads := storeset.WithUploadBatch(ctx)
 	copies, cost, err := s.trees.Copy(ctx, objectPrefix, roots, selection)
+	if err == nil {
+		err = uploads.Confirm(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
