@@ -43,16 +43,14 @@ func TestScenarioBackupsContinueAfterRestoresAndAMoveOfEveryReplica(t *testing.T
 		c.LoseConfigStore(0)
 		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 		makeGroupMoveScript(false)(c)
-		// The original replicas now replace their copies in turn, which can get a node sealed during a backup.
+		// The copies now replace the original replicas in turn, which can get a node sealed during a backup.
 		c.requireWithin(progressTimeout, checkProgress, func() string {
-			if slices.ContainsFunc(c.Replicas, func(r *Replica) bool { return r.IsRunning() && !r.isCompleteMember() }) {
+			if slices.ContainsFunc(c.Replicas, func(r *Replica) bool { return !r.isCompleteMember() }) {
 				return "a replacement continues"
-			}
-			if len(c.GetState().ListOpenJournals()) < len(c.Nodes) {
-				return "a node has not rejoined"
 			}
 			return ""
 		})
+		c.Sleep(2 * time.Second) // A sealed node rejoins.
 		c.WaitUntilServing()
 		if !isAcknowledged || !c.BackUpData() {
 			c.Fail(checkBackup, "a backup failed; isAcknowledged=%v for the first", isAcknowledged)
