@@ -15,6 +15,13 @@ The machines were virtual. Their traffic passes through tunnels on their own cor
 The object stores were SeaweedFS 4.18 without fsync. The round trips between the sites were 6, 36 and 40 ms.
 A lost machine was frozen, and then cut off and powered off. At 120 s a site was lost for 50 s, at 131 s a replica was killed, at 141 s a coordinator, and at 152 s a host was lost.
 
+## The questions after the changes of flow control, flushes and the control plane
+
+1. Does `grid-sites` keep up at 96 M points/s, and does its backlog drain after the loss of the busiest site?
+2. On 256 nodes with 65,536 ranges, how long do a lost host, a lost standby site and a start of all servers stall writes, and when are two stores synchronized?
+
+One cluster of 92 machines answers both. The layout of the first needs that many disks, and the second reuses it with eight nodes on each host.
+
 ## Three runs of `grid-sites` failed
 
 | Commit | Result | Cause | Correction |
