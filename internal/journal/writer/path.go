@@ -6,8 +6,8 @@ import "time"
 // the records of replicas outside the fastest majority too, so their distance is known before commits depend on them.
 type pathMeter struct {
 	timed timedRecord // Its sequence is zero unless a record awaits its acknowledgement.
-	// minDelay is zero until the first acknowledgement.
-	minDelay time.Duration
+	// minDelay and lastDelay are zero until the first acknowledgement.
+	minDelay, lastDelay time.Duration
 }
 
 func (m *pathMeter) recordSend(now time.Time, sequence uint64) {
@@ -20,8 +20,8 @@ func (m *pathMeter) recordResponse(now time.Time, durable uint64) {
 	if m.timed.sequence == 0 || durable < m.timed.sequence {
 		return
 	}
-	if delay := max(now.Sub(m.timed.sentAt), 1); m.minDelay == 0 || delay < m.minDelay {
-		m.minDelay = delay
+	if m.lastDelay = max(now.Sub(m.timed.sentAt), 1); m.minDelay == 0 || m.lastDelay < m.minDelay {
+		m.minDelay = m.lastDelay
 	}
 	m.timed = timedRecord{}
 }

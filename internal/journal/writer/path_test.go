@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -33,5 +34,18 @@ func TestPathDelayIsTheShortestTimeOfTheReplicaThatCompletesTheMajority(t *testi
 		acknowledgeAfter(time.Millisecond, "0", 3)
 		acknowledgeAfter(70*time.Millisecond, "2", 3)
 		require.Equal(t, 40*time.Millisecond, f.GetPathDelay())
+	})
+}
+
+func TestReplicaThatRespondsSteadilyButLateCountsAsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, late := startWriter(t), cluster.ReplicaID{Group: "a", Member: 2}
+		for index, delay := range []time.Duration{200 * time.Millisecond, 40 * time.Millisecond} {
+			f.appendMutation()
+			time.Sleep(delay)
+			f.getStream("2").respond(&pb.AppendResponse{Durable: uint64(index + 1)})
+			require.Equal(t, index == 0, f.IsSilent(late), "delay=%v", delay)
+			f.getStream("0").respond(&pb.AppendResponse{Durable: uint64(index + 1)})
+		}
 	})
 }

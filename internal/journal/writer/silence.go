@@ -5,13 +5,14 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 )
 
-// IsSilent reports whether a voter of the journal is disconnected, or has missed several heartbeats. It is false for any other replica.
+// IsSilent reports whether a voter of the journal is disconnected, has missed several heartbeats, or took as long for its last record. It is false for any other replica.
 func (w *Writer) IsSilent(id cluster.ReplicaID) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, voter := range w.config.GetState().ListVoters(w.config.Journal) {
 		if voter.ID == id {
-			return w.members[index].conn == nil || w.config.Scheduler.Since(w.commits.responseTimes[index]) > protocol.HeartbeatInterval
+			m := &w.members[index]
+			return m.conn == nil || max(w.config.Scheduler.Since(w.commits.responseTimes[index]), m.path.lastDelay) > protocol.HeartbeatInterval
 		}
 	}
 	return false
