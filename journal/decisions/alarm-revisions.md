@@ -38,3 +38,5 @@ The limit of 24 hours keeps an import of history from paging anyone, and bounds 
 ## Measurements
 
 The same script and seed missed 0 of 2,770 events of each kind, and found no false one. `TestAlarmsEqualTheModelOfTheStoredPoints` passed with 2,000 seeds, of which it keeps 60.
+
+A second script wrote a tenth of the seconds of each of 120 streams up to 15 s late, and killed nodes and the rules. All 857 changes of its model arrived, 252 late ones were sent, and 87 were withdrawn. The alarms' streams equalled the model.

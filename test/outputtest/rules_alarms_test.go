@@ -3,8 +3,10 @@
 package outputtest
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func formatAlarm(name, expression string, receiver *webhook, keys string) string {
@@ -166,4 +170,24 @@ func (f *fixture) testLateSamples(t *testing.T) {
 		f.writePoints(t, value, []int64{time.Now().UnixNano()}, 60)
 		f.waitForValues(t, "alarms/"+name, append(expected, 0)...)
 	}
+}
+
+// The frames after a backward step of a clock are a later run. The last sample is late, so its event follows a revision of their times.
+func (f *fixture) testRepeatedTimes(t *testing.T) {
+	value, receiver := newStream("alarm/repeated/value"), startWebhook(t)
+	f.writePoints(t, value, []int64{1}, 60)
+	f.startCommand(t, "rules", writeFile(t, formatAlarm("repeated", strconv.Quote(value.Name), receiver, "below = 59"))).waitForLog(t, "evaluating alarms")
+	start := time.Now().UnixNano()
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(1, 1), value.Name, []int64{start, start + 1, start + 4}, []float64{60, 60, 58})
+	receiver.waitForEvents(t, "raised 58")
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(2, 2), value.Name, []int64{start, start + 1, start + 3}, []float64{57, 60, 56})
+	hasValue := func(expected float64) bool {
+		return slices.ContainsFunc(receiver.listEvents(), func(event alarmEvent) bool { return event.Value == expected })
+	}
+	require.Eventually(t, func() bool { return hasValue(56) }, waitTimeout, pollInterval)
+	var err error
+	if !hasValue(57) {
+		err = errors.New("the repeated time has raised no alarm")
+	}
+	expectedfailure.RequireFailure(t, err, "raised no alarm")
 }

@@ -1,6 +1,7 @@
 package naming
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func assignFirstNames(t *testing.T, config *c37118.Config) []string {
@@ -70,4 +72,14 @@ func TestRemainingOneOfTwoEqualStationsContinuesNeithersStreams(t *testing.T) {
 	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, directory, buildStations(7), "status"))
 	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, newDirectory(t, nil), buildStations(7), "status"), "another collector")
 	require.Equal(t, both, catalog.collect(t, newDirectory(t, nil), buildStations(7, 7), "status"))
+}
+
+func TestKnownIssueInsertedEqualStation(t *testing.T) {
+	catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+	former := catalog.collect(t, directory, buildStations(7), "status")
+	var err error
+	if actual := catalog.collect(t, directory, buildStations(7, 7), "status"); actual[0] == former[0] {
+		err = fmt.Errorf("the first station continues %s, although it can be the new one", former[0])
+	}
+	expectedfailure.RequireFailure(t, err, "the first station continues")
 }

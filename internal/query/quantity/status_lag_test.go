@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // laggingSource has a status stream whose latest word gains a millisecond with each request.
@@ -65,4 +67,19 @@ func TestWarningCountsSamplesWithoutWordsAndNoWordsWithoutSamples(t *testing.T) 
 			require.True(t, expectedCount == 0 || warnings[0].Count == 1, warnings)
 		}
 	}
+}
+
+func TestKnownIssueMissingWordAmongManyOthers(t *testing.T) {
+	source, words := newEmptySource(1000), map[int64]float64{}
+	for index := range int64(maxComparedWords + 1) {
+		words[2*index] = 0
+	}
+	source.addStream("V", nil, map[int64]float64{0: 60, 1: 0})
+	source.addStream("status", nil, words)
+	reader, q := Reader{Source: source, StatusMask: series.BadStatusMask}, parseQuantity(t, source, `"V"`)
+	warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 4 * maxComparedWords})
+	if require.NoError(t, err); len(warnings) == 0 {
+		err = errors.New("the sample without a word has no warning")
+	}
+	expectedfailure.RequireFailure(t, err, "has no warning")
 }
