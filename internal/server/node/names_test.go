@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -242,6 +243,28 @@ func TestOnlyChosenIDsWaitForAPendingSlice(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, series.CodeInvalid, p.writeStream(series.Named("former"), 5))
 		require.Empty(t, p.writeStream(moved, 6))
+	})
+}
+
+func TestPortionsOfARequestShareTheirLookups(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		var lookupCount atomic.Int64
+		allowReplay := f.inheritSlice(func(filter *pb.SliceFilter) *pb.FilterResult {
+			lookupCount.Add(1)
+			return &pb.FilterResult{Interval: filter.Interval}
+		})
+		defer allowReplay()
+		mutations := make([]namedMutation, 500)
+		for index := range mutations {
+			id := ownID
+			id[0], id[1] = byte(index>>8), byte(index)
+			mutations[index] = namedMutation{pb.Mutation_KIND_POINTS, series.Stream{ID: id, Name: fmt.Sprint("own/", index)}, 1}
+		}
+		p := f.connectNamingProducer(1)
+		p.sendMutations(mutations...)
+		require.Nil(t, p.takeRefusal())
+		require.LessOrEqual(t, int(lookupCount.Load()), 2, "one lookup for the first portion, and one for all others")
+		require.Equal(t, []int64{1}, f.readStoredStream(mutations[len(mutations)-1].stream.ID).times)
 	})
 }
 

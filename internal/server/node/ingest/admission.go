@@ -101,6 +101,7 @@ func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
 	case isPending && !mayBlock:
 		return transport.ErrWouldBlock
 	case isPending:
+		s.sequencer.prefetchNames(s.pending)
 		return s.waitForNames(ctx, pendingNames.ranges)
 	case errors.Is(err, errPortionOutdated):
 		return nil

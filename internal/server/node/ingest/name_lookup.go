@@ -85,6 +85,26 @@ func (s *Sequencer) startNameTask(started *nameTask, run func(context.Context) e
 	})
 }
 
+// prefetchNames starts the lookups that mutations will need, so that their portions do not wait for one lookup after another.
+func (s *Sequencer) prefetchNames(mutations []pendingMutation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	check, isListed := nameCheck{table: &s.names}, map[series.StreamID]bool{}
+	for _, pending := range mutations {
+		layout := pending.layout
+		if layout.namedVersion == s.names.version || pending.isOmitted() {
+			continue
+		}
+		for column, id := range layout.ids {
+			_, isKnown := s.names.findEntry(layout.ranges[column], id)
+			if !isKnown && !isListed[id] && check.needsLookup(pending.mutation.Kind, layout.nameKinds[column], id) {
+				check.unknown, isListed[id] = append(check.unknown, ownedStream{layout.ranges[column], id}), true
+			}
+		}
+	}
+	s.startLookups(check.unknown)
+}
+
 // startLookups starts one task for each range of streams. It requires the mutex.
 func (s *Sequencer) startLookups(streams []ownedStream) (awaited []awaitedRange) {
 	table := &s.names
