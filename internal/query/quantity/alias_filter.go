@@ -17,6 +17,7 @@ const (
 // aliasFilter is the low-pass filter of MethodAuto. Unlike lowPassFilter, it uses the samples that exist, and adds no overshoot:
 // it limits each row to the range of the samples within half a period, and of the next one on each side.
 // That range includes the center of any oscillation above half of the rate, so the limit does not restore one.
+// On a ramp, such as a rotating angle, that range is too wide, so the row must also be near the lines of its samples.
 //
 // A segment is consecutive samples that are at most maxDistanceRatio periods apart. It gives the rows that are at least slopeRadius from its ends.
 type aliasFilter struct {
@@ -46,6 +47,8 @@ type aliasSum struct {
 	// angles has seen only those samples, so the range of a row depends on no other. addedTurns is what the segment has added to the first of them.
 	angles     unwrapper
 	addedTurns float64
+	// near has those samples. before and after also have the others within slopeRadius on one side, because a slow stream has too few in near.
+	before, near, after lineFit
 }
 
 func (f *aliasFilter) addSample(next *neighborhood, followsGap bool) {
@@ -93,12 +96,23 @@ func (f *aliasFilter) accumulate(point series.Point, stored float64, segmentInde
 			continue
 		}
 		sum.fitSample(distance, value)
-		if f.last.Time < sum.time+halfPeriod && point.Time > sum.time-halfPeriod {
-			if sum.lowerLimit > sum.upperLimit {
+		isBefore, isAfter := point.Time <= sum.time-halfPeriod, f.last.Time >= sum.time+halfPeriod
+		if !isBefore && !isAfter {
+			if sum.near.count == 0 {
+				lastDistance := float64(f.last.Time-sum.time) / period
 				sum.angles, sum.addedTurns = *newUnwrapper(f.fullTurn), f.last.Value-f.lastStored
 				sum.extendLimits(f.lastStored)
+				sum.near.addSample(lastDistance, f.last.Value)
+				sum.after.addSample(lastDistance, f.last.Value)
 			}
 			sum.extendLimits(stored)
+			sum.near.addSample(distance, point.Value)
+		}
+		if !isAfter {
+			sum.before.addSample(distance, point.Value)
+		}
+		if !isBefore {
+			sum.after.addSample(distance, point.Value)
 		}
 	}
 }
@@ -131,5 +145,6 @@ func (s *aliasSum) computeLimitedValue(period float64, lastTime int64, segmentLe
 		s.filtered.weight < minWeightFraction*spanAtRate/span/(2*filterCutoff) {
 		return math.NaN()
 	}
-	return s.angles.rewrapAngle(min(max(s.computeValue()-s.addedTurns, s.lowerLimit), s.upperLimit))
+	value := s.near.limitValue(s.after.limitValue(s.before.limitValue(s.computeValue())))
+	return s.angles.rewrapAngle(min(max(value-s.addedTurns, s.lowerLimit), s.upperLimit))
 }

@@ -131,18 +131,43 @@ func suppressAliasesByDefinition(stored series.Points, r Resampling, rowTime int
 	if start == end || rowTime-stored.Times[start] < int64(2*period) || stored.Times[end-1]-rowTime < int64(2*period) {
 		return math.NaN()
 	}
-	sum, nearValues := filterSum{reference: stored.Values[start]}, []float64{}
+	sum, nearValues, nearEnd := filterSum{reference: stored.Values[start]}, []float64{}, 0
 	for index := start; index < end; index++ {
 		sum.addSample(1, float64(stored.Times[index]-rowTime)/period, stored.Values[index])
 		if index > start && stored.Times[index] > rowTime-int64(period/2) && stored.Times[index-1] < rowTime+int64(period/2) {
-			nearValues = append(nearValues, stored.Values[index-1], stored.Values[index])
+			nearValues, nearEnd = append(nearValues, stored.Values[index-1], stored.Values[index]), index+1
 		}
 	}
 	span, distanceCount := float64(stored.Times[end-1]-stored.Times[start]), float64(end-start-1)
 	if (span+1e6)/distanceCount >= 0.995*period || sum.filtered.weight*span/distanceCount < 0.5*period/(2*filterCutoff) {
 		return math.NaN()
 	}
-	return min(max(sum.computeValue(), slices.Min(nearValues)), slices.Max(nearValues))
+	value, nearStart := sum.computeValue(), nearEnd-len(nearValues)/2-1
+	fitStart, _ := slices.BinarySearch(stored.Times, rowTime-int64(2*period))
+	fitEnd, _ := slices.BinarySearch(stored.Times, rowTime+int64(2*period)+1)
+	for _, bounds := range [][2]int{{fitStart, nearEnd}, {nearStart, fitEnd}, {nearStart, nearEnd}} {
+		value = limitByDefinition(stored.Slice(bounds[0], bounds[1]), rowTime, value)
+	}
+	return min(max(value, slices.Min(nearValues)), slices.Max(nearValues))
+}
+
+// limitByDefinition limits value to 3 standard deviations from the least-squares line through at least 4 samples.
+func limitByDefinition(samples series.Points, rowTime int64, value float64) float64 {
+	if len(samples.Times) < 4 {
+		return value
+	}
+	average := func(compute func(offset, value float64) float64) (mean float64) {
+		for index, sampleTime := range samples.Times {
+			mean += compute(float64(sampleTime-rowTime), samples.Values[index]) / float64(len(samples.Times))
+		}
+		return mean
+	}
+	meanOffset, mean := average(func(x, _ float64) float64 { return x }), average(func(_, y float64) float64 { return y })
+	slope := average(func(x, y float64) float64 { return (x - meanOffset) * (y - mean) }) / average(func(x, _ float64) float64 { return (x - meanOffset) * (x - meanOffset) })
+	center := mean - slope*meanOffset
+	margin := 3 * math.Sqrt(max(average(func(x, y float64) float64 { return (y - center - slope*x) * (y - center - slope*x) }),
+		minResidualFraction*average(func(_, y float64) float64 { return (y - mean) * (y - mean) })))
+	return min(max(value, center-margin), center+margin)
 }
 
 // phasorEnvelopes have an amplitude of about 100, and take periods of the result. Resampling the inputs of a quantity distorted each.

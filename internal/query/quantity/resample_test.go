@@ -1,6 +1,7 @@
 package quantity
 
 import (
+	"fmt"
 	"math"
 	"math/cmplx"
 	"math/rand/v2"
@@ -214,4 +215,46 @@ func TestAFlaggedFrameAddsNoOvershootToAnExcursion(t *testing.T) {
 	runs := collectResults(t, reader.ScanExcursions(t.Context(), parseQuantity(t, source, `"V"`), series.AllTime, series.Threshold{Value: 0.5}))
 	require.Len(t, runs, 2)
 	require.Equal(t, 1.0, runs[0].Extreme)
+}
+
+func TestDefaultDownsamplingKeepsARampAroundAStep(t *testing.T) {
+	for _, rates := range [][2]float64{{120, 1}, {120, 30}, {60, 30}, {60, 50}, {50, 30}} {
+		for name, computeChange := range map[string]func(periods float64) float64{
+			"step":      func(periods float64) float64 { return 20 + math.Copysign(20, periods) },
+			"turn":      func(periods float64) float64 { return 360 * min(max(periods*rates[0]/rates[1]/3+0.5, 0), 1) },
+			"new slope": func(periods float64) float64 { return 20 + math.Copysign(20, periods) - 5*max(periods, 0) },
+		} {
+			getPeriods := func(seconds float64) float64 { return (seconds - 12.504) * rates[1] }
+			computeAngle := func(seconds float64) float64 {
+				return math.Remainder(10.8*getPeriods(seconds)+computeChange(getPeriods(seconds)), 360)
+			}
+			actual := resampleSignal(t, MethodAuto, "deg", rates[0], fmt.Sprint(rates[1]), series.AllTime, computeAngle)
+			for index, rowTime := range actual.Times {
+				seconds := float64(rowTime) / 1e9
+				if distance := math.Abs(getPeriods(seconds)); distance > 0.5+2.5*rates[1]/rates[0] && distance < filterRadius {
+					require.InDelta(t, 0, math.Remainder(actual.Values[index]-computeAngle(seconds), 360), 1e-5, "%s: rates=%v seconds=%v", name, rates, seconds)
+				}
+			}
+		}
+	}
+}
+
+func TestDefaultDownsamplingRestoresNoOscillationOnARamp(t *testing.T) {
+	for _, rates := range [][2]float64{{120, 30}, {120, 50}, {60, 25}, {60, 30}, {60, 50}, {60, 55}, {50, 30}, {100, 30}, {30, 1}} {
+		for fraction := 0.013; fraction < min(rates[0]/rates[1]/2, 3); fraction += 0.05 {
+			if fraction > 0.3 && fraction < 0.5 {
+				continue
+			}
+			computeTone := func(seconds float64) float64 { return math.Cos(2*math.Pi*fraction*rates[1]*seconds + 1) }
+			actual := resampleSignal(t, MethodAuto, "V", rates[0], fmt.Sprint(rates[1]), series.Interval{Start: 11e9, End: 11e9 + int64(70e9/rates[1])},
+				func(seconds float64) float64 { return 5*rates[1]*seconds + computeTone(seconds) })
+			for index, rowTime := range actual.Times {
+				expected := 5 * rates[1] * float64(rowTime) / 1e9
+				if fraction < 0.5 {
+					expected += computeTone(float64(rowTime) / 1e9)
+				}
+				require.InDelta(t, expected, actual.Values[index], 0.01, "rates=%v fraction=%v index=%d", rates, fraction, index)
+			}
+		}
+	}
 }
