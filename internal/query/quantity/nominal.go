@@ -19,12 +19,17 @@ const (
 	// The level at an end of the interval is the median of one in edgeDivisor values, and of at least minEdgeCount, which outvote one outlier.
 	edgeDivisor  = 320
 	minEdgeCount = 3
+	// At least minNoiseCount values are noise if over maxCrossingFraction of them are on another side of the threshold than the previous one.
+	minNoiseCount       = 100
+	maxCrossingFraction = 0.1
+	maxPairCount        = 2048
 )
 
 var (
 	errNoLevel     = errors.New("it has no positive value from which relative_to=median can estimate its level")
 	errBitField    = errors.New("it has status or digital words, which have no level")
 	errSwitchedOff = errors.New("its level changes more than tenfold, as that of a line that is switched off or on; set its tag nominal")
+	errNoise       = errors.New("its noise keeps crossing the threshold, as that of a line that is switched off; set its tag nominal")
 )
 
 // ParseNominal returns the value of the tag "nominal", which is the base of per-unit values.
@@ -100,7 +105,9 @@ func selectNominal(stream series.Stream, values []float64, threshold series.Thre
 	}
 	edgeCount := min(max(len(values)/edgeDivisor, minEdgeCount), len(values))
 	edges := []float64{FindMedian(slices.Clone(values[:edgeCount])), FindMedian(slices.Clone(values[len(values)-edgeCount:]))}
+	pairs := samplePairs(values)
 	median, edge := FindMedian(values), slices.Min(edges)
+	isNoise := len(values) >= minNoiseCount && float64(countCrossings(pairs, median*threshold.Value)) > maxCrossingFraction*float64(len(pairs))
 	if threshold.Below {
 		edge = slices.Max(edges)
 	}
@@ -110,12 +117,42 @@ func selectNominal(stream series.Stream, values []float64, threshold series.Thre
 	switch {
 	case tagError == nil && (isAmbiguous || threshold.Below && median < limit && limit <= tagged || !threshold.Below && median > limit && limit >= tagged):
 		return tagged, nil
+	case tagError == nil && isNoise && IsSwitchedOff(median, tagged):
+		return tagged, nil
+	case tagError != nil && isNoise:
+		return 0, errNoise
 	case !isAmbiguous:
 		return median, nil
-	case IsSwitchedOff(min(median, edge), max(median, edge)):
+	case spansSwitchedOffLevel(values, edges):
 		return 0, errSwitchedOff
 	default:
 		return 0, invalidf("stream %q has the median level %.6g, and %.6g at an end of the interval, so relative_to=median cannot tell which is normal; "+
 			"set its tag nominal, or select a longer interval, or pass an absolute threshold", stream.Name, median, edge)
 	}
+}
+
+// samplePairs returns up to maxPairCount pairs of consecutive values. Their offsets are pseudorandom, so that a periodic signal does not bias them.
+func samplePairs(values []float64) (pairs [][2]float64) {
+	step := len(values)/maxPairCount + 1
+	for start := 0; start+step < len(values); start += step {
+		index := start + int(hashTime(int64(start))*float64(step))
+		pairs = append(pairs, [2]float64{values[index], values[index+1]})
+	}
+	return pairs
+}
+
+// countCrossings returns how many of pairs have one value on each side of limit.
+func countCrossings(pairs [][2]float64, limit float64) (count int) {
+	for _, pair := range pairs {
+		if (pair[0] < limit) != (pair[1] < limit) {
+			count++
+		}
+	}
+	return count
+}
+
+// spansSwitchedOffLevel compares edges and the quartiles of values, which it sorts. The median can be between the levels of a line with and without supply.
+func spansSwitchedOffLevel(values, edges []float64) bool {
+	slices.Sort(values)
+	return IsSwitchedOff(min(slices.Min(edges), values[len(values)/4]), max(slices.Max(edges), values[len(values)*3/4]))
 }

@@ -210,5 +210,5 @@ func (s *Search) getNominal(index int) (float64, error) {
 
 // isNotEvaluated reports whether err omits one quantity from a search, instead of failing it.
 func isNotEvaluated(err error) bool {
-	return errors.Is(err, errNoValues) || errors.Is(err, errNoLevel) || errors.Is(err, errBitField) || errors.Is(err, errSwitchedOff)
+	return errors.Is(err, errNoValues) || errors.Is(err, errNoLevel) || errors.Is(err, errBitField) || errors.Is(err, errSwitchedOff) || errors.Is(err, errNoise)
 }
