@@ -2,6 +2,7 @@
 package statusname
 
 import (
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -114,4 +115,13 @@ func listNames(prefixes ...string) []string {
 		}
 	}
 	return names
+}
+
+// GetLastPart returns the name of stream after its last slash or series.KeySeparator. The other parts name its site or device.
+func GetLastPart(stream series.Stream) string {
+	name := path.Base(stream.BaseName())
+	if index := strings.LastIndex(name, series.KeySeparator); index >= 0 {
+		return name[index+len(series.KeySeparator):]
+	}
+	return name
 }

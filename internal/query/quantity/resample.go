@@ -5,12 +5,12 @@ import (
 	"context"
 	"iter"
 	"math"
-	"path"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/series"
 )
@@ -45,6 +45,8 @@ type Resampling struct {
 	// MaxGap is the largest distance between two samples across which a value is computed.
 	// With 0, it is 10 sample periods as gaprule measures them, and at most the larger of defaultMaxDistance and the period of Rate.
 	MaxGap time.Duration
+	// maxPendingCount, if not 0, replaces maxPendingSamples.
+	maxPendingCount int
 }
 
 // CheckQuantities fails for a quantity that the Method would distort.
@@ -84,7 +86,7 @@ func isBitField(stream series.Stream) bool {
 	if kind := stream.Tags["kind"]; kind != "" {
 		return slices.Contains([]string{"status", "digital", "boolean", "time_quality"}, kind)
 	}
-	return stream.Tags["unit"] == "" && textformat.IsBitFieldName(path.Base(stream.BaseName()))
+	return stream.Tags["unit"] == "" && textformat.IsBitFieldName(statusname.GetLastPart(stream))
 }
 
 func (r *Resampling) getMaxDistance() int64 {
@@ -163,6 +165,9 @@ func (r Reader) scanResampledRows(ctx context.Context, quantities []*Quantity, i
 			if err == nil {
 				err = s.enqueueRows(ctx, rows)
 			}
+			if err == nil && s.countPendingSamples(len(rows.Times)) > cmp.Or(s.maxPendingCount, maxPendingSamples) {
+				err = r.advanceLaggingQueues(ctx, s, table, series.Interval{Start: rows.Times[len(rows.Times)-1] + 1, End: scanned.End})
+			}
 			if err != nil {
 				yield(series.Rows{}, err)
 				return
@@ -231,22 +236,18 @@ func (r *Resampling) newResampler(table *inputTable, start int64) *resampler {
 }
 
 func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
-	err := admission.Run(ctx, len(s.queues), func(_ context.Context, index int) error {
+	return admission.Run(ctx, len(s.queues), func(_ context.Context, index int) error {
 		s.queues[index].addCells(rows.Times, rows.Columns[index], s.nextTime)
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	pendingCount := 0
+}
+
+// countPendingSamples returns what the queues hold beyond their last batch.
+func (s *resampler) countPendingSamples(batchRowCount int) (count int) {
 	for _, queue := range s.queues {
-		pendingCount += max(len(queue.samples)+len(queue.filtered)-2*len(rows.Times), 0)
+		count += max(len(queue.samples)+len(queue.filtered)-2*batchRowCount, 0)
 	}
-	if pendingCount > maxPendingSamples {
-		return series.Errorf(series.CodeTooLarge, "resampling holds %d samples during a gap of another stream, limit is %d; reduce max_gap=%v",
-			pendingCount, maxPendingSamples, time.Duration(s.getMaxDistance()))
-	}
-	return nil
+	return count
 }
 
 // findDeterminedEnd returns the time before which no further sample can change a row.

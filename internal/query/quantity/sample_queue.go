@@ -43,6 +43,8 @@ type sampleQueue struct {
 	// aliasFilter is set for MethodAuto. Its results, which are in smoothed, replace the finite values of the other rules.
 	aliasFilter rowFilter
 	smoothed    []series.Point
+	// unreadStart is the time before which the queue has received all samples.
+	unreadStart int64
 	// determinedEnd is the time before which no further sample can change a row.
 	determinedEnd int64
 	// unfilteredCount is the number of rows outside gaps that MethodLowPass has omitted.
@@ -54,7 +56,7 @@ type sampleQueue struct {
 func (r *Resampling) newSampleQueue(resampled *Quantity, method Method) *sampleQueue {
 	q := &sampleQueue{
 		rowSearchStart: series.EndOfTime, rowSearchResult: series.MinTime, rate: r.Rate, method: method, fullTurn: resampled.GetFullTurn(), radius: r.getRadius(),
-		maxDistance: uint64(r.getMaxDistance()), hasMaxGap: r.MaxGap > 0, buffer: lookaheadBuffer{maxDistance: uint64(r.getNeighborDistance())},
+		unreadStart: series.MinTime, maxDistance: uint64(r.getMaxDistance()), hasMaxGap: r.MaxGap > 0, buffer: lookaheadBuffer{maxDistance: uint64(r.getNeighborDistance())},
 	}
 	emit := func(row series.Point) { q.filtered = append(q.filtered, row) }
 	switch method {
@@ -70,10 +72,14 @@ func (r *Resampling) newSampleQueue(resampled *Quantity, method Method) *sampleQ
 	return q
 }
 
-// addCells adds the points of a batch, and removes the samples that no row from nextRowTime needs.
+// addCells adds the points of a batch from q.unreadStart on, and removes the samples that no row from nextRowTime needs.
 func (q *sampleQueue) addCells(times []int64, cells series.Cells, nextRowTime int64) {
 	q.discardBefore(nextRowTime)
-	for start := 0; start < len(times); {
+	start, _ := slices.BinarySearch(times, q.unreadStart)
+	if start == len(times) {
+		return
+	}
+	for start < len(times) {
 		count := slices.Index(cells.Present[start:len(times)], false)
 		if count < 0 {
 			count = len(times) - start
@@ -86,6 +92,7 @@ func (q *sampleQueue) addCells(times []int64, cells series.Cells, nextRowTime in
 
 // advanceTime processes what no point after knownTime can change. With series.EndOfTime, that is everything.
 func (q *sampleQueue) advanceTime(knownTime int64) {
+	q.unreadStart = min(knownTime, series.EndOfTime-1) + 1
 	q.buffer.visitPoints(knownTime, q.addPoint)
 	end := min(knownTime, q.buffer.getPendingTime())
 	if count := len(q.samples); count > 0 && knownTime != series.EndOfTime {

@@ -3,10 +3,10 @@ package angle
 
 import (
 	"math"
-	"path"
 	"regexp"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -44,7 +44,7 @@ func FindFullTurn(unit string) float64 {
 // of degrees. That has no effect on radians, because no two of them are more than 180 apart.
 func InferFullTurn(stream series.Stream) float64 {
 	unit := stream.Tags["unit"]
-	if unit == "" && (stream.Tags["kind"] == "angle" || isAngleName(path.Base(stream.BaseName()))) {
+	if unit == "" && (stream.Tags["kind"] == "angle" || isAngleName(statusname.GetLastPart(stream))) {
 		return DegreesPerTurn
 	}
 	return FindFullTurn(unit)

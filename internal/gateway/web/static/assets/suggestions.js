@@ -4,7 +4,7 @@
 import { isQuantity } from "./quantities.js";
 
 const ANGLE_UNIT_PATTERN = /^(deg(ree)?|°|rad(ian)?)s?$/i;
-const ANGLE_NAME_PATTERN = /(Ang(le)?|ANG(LE)?|[^A-Za-z]ang(le)?)([^A-Za-z/][^/]*)?$/;
+const ANGLE_NAME_PATTERN = /(Ang(le)?|ANG(LE)?|[^A-Za-z]ang(le)?)([^A-Za-z/][^/:]*)?$/;
 const TEMPLATES = [
   'angle_difference("ANGLE", "REFERENCE")', 'unwrap("ANGLE")', 'deg("ANGLE")', 'rad("ANGLE")', 'per_unit("VALUE", BASE)',
   'magnitude(rectangular("REAL", "IMAGINARY"))', 'angle(rectangular("REAL", "IMAGINARY"))',
