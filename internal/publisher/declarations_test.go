@@ -94,6 +94,20 @@ func TestValueBeyondFloat32IsAbsent(t *testing.T) {
 	assert.Equal(t, "[32768 NaN NaN NaN]", fmt.Sprint(encodeValues(l, config, 1e300)))
 }
 
+func TestDigitalWordBeyond16BitsIsAbsent(t *testing.T) {
+	l, config := buildConfig(t, parseChannels("a/", "breakers,kind=digital"))
+	for stored, expected := range map[float64]string{0xFFFF: "[0 NaN NaN 65535]", -1: "[0 NaN NaN 65535]", 0xA30001: "[32768 NaN NaN 0]", -32769: "[32768 NaN NaN 0]"} {
+		assert.Equal(t, expected, fmt.Sprint(encodeValues(l, config, stored)), stored)
+	}
+}
+
+func TestPhasorWithAQualifiedUnitOrNoneIsScaled(t *testing.T) {
+	for magnitude, expected := range map[string]float64{"VA_MAG,unit=kV L-N,scale=2": 6000, "VA_MAG,scale=2": 6} {
+		l, config := buildConfig(t, parseChannels("a/", magnitude, "VA_ANG,unit=deg"))
+		assert.Equal(t, expected, encodeValues(l, config, 3, 0)[1], magnitude)
+	}
+}
+
 func TestFrameHasTheNearestSample(t *testing.T) {
 	l, config := buildConfig(t, parseChannels("a/", "value"))
 	for _, test := range []struct {

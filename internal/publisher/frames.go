@@ -106,7 +106,8 @@ func (b *frameBuffer) storeValue(target slotTime, columnIndex int, value float64
 func (f *field) encodeValue(buffer []byte, stored float64) bool {
 	if f.kind != floatField {
 		binary.BigEndian.PutUint16(buffer, uint16(int64(stored)))
-		return series.IsStatusWord(stored)
+		// STAT is the lower half of a longer status word, but each bit of a digital word is a value.
+		return series.IsStatusWord(stored) && (f.kind == statusField || stored >= math.MinInt16 && stored <= math.MaxUint16)
 	}
 	value := stored * f.multiplier
 	if f.offset != 0 { // Adding 0 would change -0.

@@ -2,7 +2,6 @@ package publisher
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
@@ -11,36 +10,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-var (
-	// The groups are the phasor, and then a magnitude, an angle, a real part and an imaginary part.
-	partPattern = regexp.MustCompile(`(?i)^(.*?)[._ ]?(?:(mag|magnitude)|(ang|angle)|(real)|(imaginary))$`)
-	// unitQualifierPattern matches an end of a unit that does not change its size, as in "kV L-N".
-	unitQualifierPattern = regexp.MustCompile(`(?i)([ _(]*(rms|ac|l-?[lng]|ph)\)?)* *$`)
-	// These patterns match names such as "IA", "Line 4 I1" and "BusVoltage".
-	currentNamePattern = regexp.MustCompile(`(?i)current|(^|[^a-z])i([abcnrst]|l?\d|pos|neg)?([^a-z]|$)`)
-	voltageNamePattern = regexp.MustCompile(`(?i)volt|(^|[^a-z])[vu]([abcnrst]{1,2}|l?\d|pos|neg)?([^a-z]|$)`)
-)
-
-func parseElectricalUnit(unit string) (factor float64, isCurrent, isElectrical bool) {
-	return quantity.ParseElectricalUnit(unitQualifierPattern.ReplaceAllString(unit, ""))
-}
-
-// findPartUnit is parseElectricalUnit for a part of the phasor name. Without a unit, its tag quantity or else name must show what it is.
-func findPartUnit(name string, part series.Stream) (factor float64, isCurrent, isElectrical bool) {
-	if unit := part.Tags["unit"]; unit != "" {
-		return parseElectricalUnit(unit)
-	}
-	name = cmp.Or(part.Tags["quantity"], name)
-	isCurrent = currentNamePattern.MatchString(name)
-	return 1, isCurrent, isCurrent != voltageNamePattern.MatchString(name)
-}
-
 // addPhasors adds the polar pairs among channels, or without any the rectangular ones, because a station has one form. It returns the other channels.
 func (s *station) addPhasors(channels []series.Stream) []series.Stream {
 	var names []string
 	parts := map[string]*[4]series.Stream{}
 	for _, stream := range channels {
-		match := partPattern.FindStringSubmatch(s.trimDirectory(stream))
+		match := quantity.PartPattern.FindStringSubmatch(s.trimDirectory(stream))
 		if match == nil || stream.Tags["kind"] == "analog" {
 			continue
 		}
@@ -68,7 +43,7 @@ func (s *station) addPhasors(channels []series.Stream) []series.Stream {
 
 // addPolarPhasor converts the parts to volts or amperes, and radians.
 func (s *station) addPolarPhasor(name string, magnitude, direction series.Stream) {
-	factor, isCurrent, isElectrical := findPartUnit(name, magnitude)
+	factor, isCurrent, isElectrical := quantity.FindPartUnit(name, magnitude)
 	fullTurn := angle.FindFullTurn(direction.Tags["unit"])
 	if !isElectrical || fullTurn == 0 {
 		s.unidentifiedPhasors = append(s.unidentifiedPhasors, name)
@@ -80,8 +55,8 @@ func (s *station) addPolarPhasor(name string, magnitude, direction series.Stream
 
 // addRectangularPhasor converts the parts to volts or amperes.
 func (s *station) addRectangularPhasor(name string, realPart, imaginaryPart series.Stream) {
-	realFactor, isCurrent, isElectrical := findPartUnit(name, realPart)
-	imaginaryFactor, isOtherCurrent, isOtherElectrical := findPartUnit(name, imaginaryPart)
+	realFactor, isCurrent, isElectrical := quantity.FindPartUnit(name, realPart)
+	imaginaryFactor, isOtherCurrent, isOtherElectrical := quantity.FindPartUnit(name, imaginaryPart)
 	lacksUnit := realPart.Tags["unit"] == "" || imaginaryPart.Tags["unit"] == ""
 	if !isElectrical || !isOtherElectrical || isCurrent != isOtherCurrent || lacksUnit && realFactor != imaginaryFactor {
 		s.unidentifiedPhasors = append(s.unidentifiedPhasors, name)
@@ -106,7 +81,7 @@ func (s *station) distinguishChannelNames() {
 	}
 	for index := range s.config.Phasors {
 		if name := &s.config.Phasors[index].Name; phasorCounts[*name] > 1 {
-			*name = partPattern.FindStringSubmatch(s.trimDirectory(s.fields[1+2*index].stream))[1]
+			*name = quantity.PartPattern.FindStringSubmatch(s.trimDirectory(s.fields[1+2*index].stream))[1]
 		}
 	}
 	analogFields := s.fields[len(s.fields)-len(s.config.Analogs):]

@@ -114,7 +114,7 @@ func (s *station) applyCalibrations() error {
 			return fmt.Errorf("stream %q has the tags scale=%q, offset=%q and angle_offset=%q, expected finite numbers, and no angle_offset on a rectangular part",
 				calibrated.stream.Name, tags["scale"], tags["offset"], tags["angle_offset"])
 		}
-		if _, _, isElectrical := parseElectricalUnit(tags["unit"]); isElectrical || index <= 2*len(s.config.Phasors) {
+		if _, _, isElectrical := quantity.ParseElectricalUnit(tags["unit"]); isElectrical || index <= 2*len(s.config.Phasors) {
 			ratio := quantity.FindPrimaryRatio(calibrated.stream)
 			if ratio == 0 {
 				return fmt.Errorf("stream %q has the tags side=secondary and ratio=%q, expected a positive ratio, because a receiver takes its values for primary ones",

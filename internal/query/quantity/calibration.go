@@ -23,14 +23,15 @@ var identityCalibration = Calibration{scale: 1}
 func parseCalibration(stream series.Stream) (Calibration, error) {
 	c := identityCalibration
 	var fields map[string]*float64
-	switch base, _ := splitUnit(stream.Tags["unit"]); {
+	switch {
+	case stream.Tags["scale"] == "" && stream.Tags["offset"] == "" && stream.Tags["angle_offset"] == "": // The other cases match patterns.
 	case stream.Tags["kind"] == "analog":
 		fields = map[string]*float64{"scale": &c.scale, "offset": &c.offset}
 	case angle.InferFullTurn(stream) != 0:
 		fields = map[string]*float64{"angle_offset": &c.angleOffset}
-	case FindOtherPart(stream.BaseName()) != "":
+	case FindOtherPart(stream.BaseName()) != "" || isNamedAsRectangularPart(stream) && isElectricalChannel(stream):
 		fields = map[string]*float64{"scale": &c.scale, "angle_offset": &c.angleOffset}
-	case base == "V" || base == "A" || path.Ext(stream.Name) == magnitudeSuffix:
+	case isElectricalChannel(stream) || path.Ext(stream.BaseName()) == magnitudeSuffix:
 		fields = map[string]*float64{"scale": &c.scale}
 	}
 	for key, field := range fields {
@@ -134,6 +135,9 @@ func (c *compiler) compileInput(ctx context.Context, stream series.Stream) (term
 // rotatePart subtracts offsetRadians from the angle of the rectangular phasor to which part belongs.
 func (c *compiler) rotatePart(ctx context.Context, part term, offsetRadians float64) (term, error) {
 	name := part.input.stream.BaseName()
+	if FindOtherPart(name) == "" {
+		return term{}, invalidf("stream %q has the tag angle_offset, which needs a pair of streams that end in %s and %s", name, realSuffix, imaginarySuffix)
+	}
 	otherParts, err := findRelatedStreams(ctx, c.source, []*input{part.input}, listOtherPartNames, refuseDuplicate)
 	if err == nil && otherParts[0].Name == "" {
 		err = series.Errorf(series.CodeNotFound, "stream %q does not exist", FindOtherPart(name))

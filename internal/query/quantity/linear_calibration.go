@@ -27,9 +27,3 @@ func FindPrimaryRatio(stream series.Stream) float64 {
 	}
 	return 1
 }
-
-// ParseElectricalUnit returns the size of unit in volts or amperes, or false for a unit of anything else.
-func ParseElectricalUnit(unit string) (factor float64, isCurrent, isElectrical bool) {
-	base, factor := splitUnit(unit)
-	return factor, base == "A", base == "A" || base == "V"
-}
