@@ -1,6 +1,7 @@
 package naming
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,6 +18,10 @@ const (
 	definitionDigitCount = 8
 	// The results of findPositionsOwner. Releases up to 0.5.0 recorded no positions.
 	earlierStreams, ownStreams = "earlier", "own"
+	// latestKeySuffix follows a stem in the key of Resolver.definitions whose value is the key of its latest new configuration.
+	latestKeySuffix = "//latest"
+	// maxRemovedWordCount is the number of positions after the last digital word that findWordOwner examines.
+	maxRemovedWordCount = 8
 )
 
 // positionGroup is the channels of one station and kind that only their positions identify.
@@ -29,6 +34,10 @@ type positionGroup struct {
 	members      []*channel
 	// positions describes the members.
 	positions []byte
+	// changeCount is the CFGCNT of the station.
+	changeCount uint16
+	// isNamedWord says that the only member is a digital word with bit names of its own, which another word may have shared.
+	isNamedWord bool
 }
 
 // getPositionsHash returns the part of definition that addPositions has added.
@@ -36,21 +45,24 @@ func getPositionsHash(definition string) string {
 	return definition[min(len(definition), definitionDigitCount):]
 }
 
-// groupByPosition returns groups that point into channels, which is the result of listChannels for config.
-func groupByPosition(channels []channel, config *c37118.Config) (groups []positionGroup) {
-	addGroup := func(kind string, count int, isMember func(index int) bool) {
-		group := positionGroup{channelCount: count}
-		for index := range count {
-			if member := &channels[index]; isMember(index) {
-				group.stem, group.suffix = member.name[:strings.LastIndexByte(member.name, '/')+1]+kind, strings.TrimPrefix(member.key, member.name)
-				group.members, group.positions = append(group.members, member), fmt.Appendln(group.positions, index, member.streams[0].Tags["quantity"])
+// groupByPosition returns groups that point into channels, which is the result of listChannels for streams, which describe config.
+func groupByPosition(streams []series.Stream, channels []channel, config *c37118.Config) (groups []positionGroup) {
+	statuses := slices.DeleteFunc(slices.Clone(streams), func(stream series.Stream) bool { return stream.Tags["kind"] != "status" })
+	for stationIndex, station := range config.Stations {
+		prefix := strings.TrimSuffix(statuses[stationIndex].Name, "status")
+		addGroup := func(kind string, count int, isMember func(index int) bool) {
+			group := positionGroup{stem: prefix + kind, channelCount: count, changeCount: station.ChangeCount}
+			for index := range count {
+				if member := &channels[index]; isMember(index) {
+					group.addMember(index, member)
+				} else if kind == "digital" {
+					word := positionGroup{stem: group.stem, channelCount: count, isNamedWord: true, positions: []byte(member.definition)}
+					word.addMember(index, member)
+					groups = append(groups, word)
+				}
 			}
+			channels, groups = channels[count:], append(groups, group)
 		}
-		if channels = channels[count:]; len(group.members) > 0 {
-			groups = append(groups, group)
-		}
-	}
-	for _, station := range config.Stations {
 		addGroup("phasor", len(station.Phasors), func(index int) bool { return cleanName(station.Phasors[index].Name) == "" })
 		addGroup("analog", len(station.Analogs), func(index int) bool { return cleanName(station.Analogs[index].Name) == "" })
 		wordCounts := map[string]int{}
@@ -65,66 +77,151 @@ func groupByPosition(channels []channel, config *c37118.Config) (groups []positi
 	return groups
 }
 
+func (g *positionGroup) addMember(index int, member *channel) {
+	g.suffix, g.members = strings.TrimPrefix(member.key, member.name), append(g.members, member)
+	g.positions = fmt.Appendln(g.positions, index, member.streams[0].Tags["quantity"])
+}
+
+func formatHash(content []byte) string { return fmt.Sprintf("%08x", uint32(xxhash.Sum64(content))) }
+
+// getCountedHash identifies the positions of g together with the CFGCNT of its station.
+func (g positionGroup) getCountedHash() string {
+	return formatHash(fmt.Append(slices.Clip(g.positions), "count", g.changeCount))
+}
+
+// getPositionsKey and getConfigKey return keys of Resolver.definitions that are the name of no stream.
+func (g positionGroup) getPositionsKey() string { return g.stem + "//" + formatHash(g.positions) }
+
+func (g positionGroup) getConfigKey() string {
+	return fmt.Sprint(g.getPositionsKey(), "/", g.changeCount)
+}
+
 // addPositions appends a hash of the positions of each group to the definitions of its members, unless they continue earlierStreams.
 func (r *Resolver) addPositions(ctx context.Context, groups []positionGroup) error {
-	getHash := func(group positionGroup) string { return fmt.Sprintf("%08x", uint32(xxhash.Sum64(group.positions))) }
-	getKey := func(group positionGroup) string { return group.stem + "//" + getHash(group) } // No stream has this name.
 	r.mutex.Lock()
-	unknown := slices.DeleteFunc(slices.Clone(groups), func(group positionGroup) bool { return r.definitions[getKey(group)] != "" })
+	unknown := slices.DeleteFunc(slices.Clone(groups), func(group positionGroup) bool {
+		return r.definitions[group.getConfigKey()] != "" || len(group.members) == 0 && r.definitions[group.stem+latestKeySuffix] == ""
+	})
 	r.mutex.Unlock()
-	var candidates []series.Stream
-	for _, group := range unknown {
-		candidates = append(candidates, group.listCandidates()...)
+	candidates, stored := make([][]series.Stream, len(unknown)), []*series.Stream(nil)
+	for index, group := range unknown {
+		candidates[index] = group.listCandidates()
 	}
-	var stored []*series.Stream
-	if len(candidates) > 0 {
+	if all := slices.Concat(candidates...); len(all) > 0 {
 		var err error
-		if stored, err = r.claimStreams(ctx, candidates); err != nil {
+		if stored, err = r.claimStreams(ctx, all); err != nil {
 			return err
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, group := range unknown {
-		count := group.channelCount + 1
-		r.definitions[getKey(group)], r.needsSave = group.findPositionsOwner(candidates[:count], stored[:count]), true
-		candidates, stored = candidates[count:], stored[count:]
+	for index, group := range unknown {
+		r.recordOwner(group, candidates[index], stored[:len(candidates[index])])
+		stored = stored[len(candidates[index]):]
 	}
 	for _, group := range groups {
-		if r.definitions[getKey(group)] == ownStreams {
-			for _, member := range group.members {
-				member.definition += getHash(group)
-			}
+		hash := r.definitions[group.getConfigKey()]
+		switch hash {
+		case earlierStreams:
+			continue
+		case ownStreams:
+			hash = formatHash(group.positions)
+		}
+		for _, member := range group.members {
+			member.definition += hash
 		}
 	}
 	return nil
 }
 
-// listCandidates returns the first stream of each position of g, and of the next one, without tags.
-func (g positionGroup) listCandidates() (candidates []series.Stream) {
-	for index := range g.channelCount + 1 {
+// recordOwner stores the streams of a new configuration of g: earlierStreams, ownStreams, or a result of getCountedHash. It requires the mutex.
+// The last is for positions that return after others, because nothing shows whether they have their former channels.
+func (r *Resolver) recordOwner(g positionGroup, candidates []series.Stream, stored []*series.Stream) {
+	positionsKey, latestKey := g.getPositionsKey(), r.definitions[g.stem+latestKeySuffix]
+	owner := r.definitions[positionsKey]
+	switch {
+	case len(g.members) == 0:
+		owner = earlierStreams
+	case g.isNamedWord:
+		owner = g.findWordOwner(candidates, stored)
+	case stored[0] != nil: // Another collector has seen the positions return.
+		owner = g.getCountedHash()
+	case strings.HasPrefix(latestKey, positionsKey+"/"):
+		owner = cmp.Or(r.definitions[latestKey], owner, ownStreams)
+	case owner == "":
+		owner = g.findPositionsOwner(candidates[1:], stored[1:])
+	case latestKey != "":
+		owner = g.getCountedHash()
+	}
+	if r.definitions[g.getConfigKey()], r.needsSave = owner, true; !g.isNamedWord {
+		r.definitions[positionsKey], r.definitions[g.stem+latestKeySuffix] = owner, g.getConfigKey()
+	}
+}
+
+// listCandidates returns streams without tags: the first one that getCountedHash would give, and the first of each position of g and of the following ones.
+func (g positionGroup) listCandidates() []series.Stream {
+	if len(g.members) == 0 {
+		return nil
+	}
+	counted, count := *g.members[0], g.channelCount+1
+	counted.definition += g.getCountedHash()
+	candidates := []series.Stream{series.Named(counted.formatAlternateName(counted.key))}
+	if g.isNamedWord {
+		candidates, count = nil, g.channelCount+maxRemovedWordCount
+	}
+	for index := range count {
 		candidates = append(candidates, series.Named(fmt.Sprint(g.stem, index+1, g.suffix)))
 	}
 	return candidates
 }
 
+// getCandidateName returns the name of the position of member. One that another channel has taken gives its key a suffix such as "#2".
+func (g positionGroup) getCandidateName(member *channel) string {
+	baseName, _, _ := strings.Cut(member.key[len(g.stem):], "#")
+	return g.stem + baseName
+}
+
+// findWordOwner returns ownStreams if another position has the bit names of the word without a hash of positions.
+// Its own first stream, with those bit names, can then have had another word.
+func (g positionGroup) findWordOwner(candidates []series.Stream, stored []*series.Stream) string {
+	word, owner := g.members[0], earlierStreams
+	for index, other := range stored {
+		if other == nil {
+			continue
+		}
+		definition := other.Tags[definitionTag]
+		hasBitNames := strings.HasPrefix(definition, word.definition) || definition == "" && !word.differsInTags(other, word.keys...)
+		switch isOwn := candidates[index].Name == g.getCandidateName(word); {
+		case isOwn && (!hasBitNames || candidates[index].Name != word.key):
+			return earlierStreams
+		case !isOwn && hasBitNames && getPositionsHash(definition) == "":
+			owner = ownStreams
+		}
+	}
+	return owner
+}
+
 // findPositionsOwner returns earlierStreams if the stored candidates without a hash of positions are exactly the members of g.
 func (g positionGroup) findPositionsOwner(candidates []series.Stream, stored []*series.Stream) string {
-	isMember, memberDefinitions := map[string]bool{}, map[string]bool{}
+	members, memberDefinitions := map[string]*channel{}, map[string]bool{}
 	for _, member := range g.members {
-		// A name that another channel has taken has a suffix such as "#2".
-		baseName, _, _ := strings.Cut(member.key[len(g.stem):], "#")
-		isMember[g.stem+baseName], memberDefinitions[member.definition] = true, true
+		members[g.getCandidateName(member)], memberDefinitions[member.definition] = member, true
 	}
 	for index, candidate := range candidates {
+		member := members[candidate.Name]
 		isEarlier := stored[index] != nil && getPositionsHash(stored[index].Tags[definitionTag]) == ""
-		if isEarlier && !isMember[candidate.Name] && strings.HasSuffix(g.stem, "/digital") {
+		if isEarlier && member == nil && strings.HasSuffix(g.stem, "/digital") {
 			// Every word has such a name, so only one with the bit names of a member has belonged to g.
 			isEarlier = memberDefinitions[stored[index].Tags[definitionTag]]
 		}
-		if isEarlier != isMember[candidate.Name] {
+		if isEarlier != (member != nil) || isEarlier && member.hasOtherQuantity(stored[index]) {
 			return ownStreams
 		}
 	}
 	return earlierStreams
+}
+
+// hasOtherQuantity reports whether a device, and not an operator, has declared stored a voltage and c a current, or the reverse.
+func (c channel) hasOtherQuantity(stored *series.Stream) bool {
+	return stored.Tags[definitionTag] != c.definition && c.differsInTags(stored, "quantity") && slices.Contains([]string{"voltage", "current"}, stored.Tags["quantity"])
 }

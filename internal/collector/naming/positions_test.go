@@ -1,6 +1,7 @@
 package naming
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -31,10 +33,7 @@ func TestUnnamedChannelsNeverContinueEachOthersStreams(t *testing.T) {
 				catalog, directory, lettersByStream := newFakeCatalog(), newDirectory(t, nil), map[string]byte{}
 				firstNames := catalog.collect(t, directory, buildChannels(history[0]), kind)
 				if strings.HasPrefix(mode, "upgrade") {
-					for _, stream := range catalog.streams {
-						definition := stream.Tags[definitionTag]
-						stream.Tags[definitionTag] = strings.TrimSuffix(definition, getPositionsHash(definition))
-					}
+					catalog.removePositionHashes()
 					directory = newDirectory(t, nil)
 				}
 				for _, letters := range append(history, history...) {
@@ -53,6 +52,72 @@ func TestUnnamedChannelsNeverContinueEachOthersStreams(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+// removePositionHashes makes the streams those of release 0.5.0.
+func (c *fakeCatalog) removePositionHashes() {
+	for _, stream := range c.streams {
+		definition := stream.Tags[definitionTag]
+		stream.Tags[definitionTag] = strings.TrimSuffix(definition, getPositionsHash(definition))
+	}
+}
+
+func TestChannelsContinueNoOtherStreamsOfAnEarlierRelease(t *testing.T) {
+	buildPhasors := func(areCurrents ...bool) *c37118.Config {
+		config := testframes.BuildConfig(1)
+		for _, isCurrent := range areCurrents {
+			config.Stations[0].Phasors = append(config.Stations[0].Phasors, c37118.Phasor{IsCurrent: isCurrent})
+		}
+		return config
+	}
+	for _, test := range []struct {
+		kind          string
+		before, after *c37118.Config
+	}{
+		{"digital", buildChannels("XX"), buildChannels("X")},
+		{"digital", buildChannels("XYZX"), buildChannels("X")},
+		{"magnitude", buildPhasors(false, false, true), buildPhasors(false, true, false)},
+	} {
+		catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+		formerNames := catalog.collect(t, newDirectory(t, nil), test.before, test.kind)
+		catalog.removePositionHashes()
+		require.Equal(t, formerNames, catalog.collect(t, directory, test.before, test.kind))
+		names := catalog.collect(t, directory, test.after, test.kind)
+		require.NotContains(t, formerNames, names[0])
+		require.Equal(t, names, catalog.collect(t, newDirectory(t, nil), test.after, test.kind), "another collector agrees")
+	}
+}
+
+func TestCollectorsAgreeOnANamedWordThatMoves(t *testing.T) {
+	catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+	for _, letters := range []string{"X", "YX", "X", "YX"} {
+		names := catalog.collect(t, directory, buildChannels(letters), "digital")
+		require.Equal(t, fmt.Sprint("site/PMU/digital", len(letters)), names[len(letters)-1])
+		require.Equal(t, names, catalog.collect(t, newDirectory(t, nil), buildChannels(letters), "digital"))
+	}
+}
+
+func TestFormerPositionsWithAnotherChangeCountGetOtherStreams(t *testing.T) {
+	for _, history := range [][]string{{"ab", "b", "bc"}, {"a", "", "b"}} {
+		for _, kind := range []string{"magnitude", "analog", "digital"} {
+			catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+			collect := func(directory vfs.FS, letters string, changeCount uint16) []string {
+				config := buildChannels(letters)
+				config.Stations[0].ChangeCount = changeCount
+				return catalog.collect(t, directory, config, kind)
+			}
+			firstNames := collect(directory, history[0], 0)
+			require.Equal(t, firstNames, collect(directory, history[0], 1), "the count alone moves no channel")
+			formerNames := append(collect(directory, history[1], 2), firstNames...)
+			names := collect(directory, history[2], 3)
+			for _, name := range names {
+				require.NotContains(t, formerNames, name)
+			}
+			require.Equal(t, names, collect(newDirectory(t, nil), history[2], 3), "another collector agrees")
+			require.Equal(t, firstNames, collect(directory, history[0], 1), "a backlog keeps its streams")
+			require.Equal(t, names, collect(directory, history[2], 4), "the count alone moves no channel")
 		}
 	}
 }

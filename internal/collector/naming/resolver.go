@@ -117,7 +117,7 @@ func (r *Resolver) ResolveStreams(ctx context.Context, device series.Stream, con
 	}
 	streams := describeStreams(device, config, stationNames)
 	channels := listChannels(streams)
-	if err = r.addPositions(ctx, groupByPosition(channels, config)); err == nil {
+	if err = r.addPositions(ctx, groupByPosition(streams, channels, config)); err == nil {
 		err = r.separateChannels(ctx, channels, configType)
 	}
 	if err != nil {
