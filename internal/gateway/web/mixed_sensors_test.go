@@ -263,6 +263,14 @@ func checkPowerOfTwoLines(page *tab, connection *client.Client) {
 	openDialog("lines/BUS VB.magnitude") // No name shows which line is meant.
 	page.requireValue(readChoices, `^BUS VA, BUS VB, BUS VC\|$`)
 	page.requireValue(`document.querySelector("#power-dialog form").checkValidity()`, "false")
+
+	for line := 1; line <= 3; line++ { // Three lines are no three phases.
+		writePhasor(page.T, connection, fmt.Sprintf("lines/LINE%d V", line), "volts", 100)
+		writePhasor(page.T, connection, fmt.Sprintf("lines/LINE%d I", line), "amps", 10)
+	}
+	page.click(`#power-dialog [formnovalidate]`)
+	openDialog("lines/LINE2 V.magnitude")
+	page.requireValue(readChoices, `^LINE2 V\|LINE2 I$`)
 }
 
 func checkLongChannelNames(page *tab, connection *client.Client) {

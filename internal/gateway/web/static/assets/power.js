@@ -16,6 +16,10 @@ const RECTANGULAR_SUFFIX = ".real";
 const PHASE_LETTERS = ["ABC", "abc", "123"];
 // The phase in names such as VA, I_b, IL1, VAN, ICPM and "phase A".
 const PHASE_PATTERN = /(?<=(?:^|[^a-z])(?:[viu]l?|ph|phase)[ _-]?)[abc123](?=(?:n|pm)?(?![a-z\d]))/gi;
+// The start of a name before the number or letter of a circuit, as in "LINE1 V" and "Feeder A".
+const CIRCUIT_PATTERN = /(line|feeder|fdr|bus|bay|circuit|ckt|cable|unit|gen|generator|transformer|xfmr)[ _#-]*$/i;
+// The start of a name before the number of a phase, as in "Voltage 1" and "Bus L1".
+const NUMBERED_PHASE_PATTERN = /(volts?|voltage|current|amps?|(^|[^a-z])l)[ _-]?$/i;
 
 /** @type {(stream: Stream, quantity: keyof typeof UNIT_PATTERNS) => boolean} */
 const isOfQuantity = ({ tags }, quantity) => (tags?.quantity ? tags.quantity === quantity : UNIT_PATTERNS[quantity].test(tags?.unit ?? ""));
@@ -46,6 +50,13 @@ function findPhasors(streams, quantity) {
 /** @param {string} name */
 const findPhaseIndex = (name) => [...name.matchAll(PHASE_PATTERN)].at(-1)?.index;
 
+/** @type {(name: string, index: number) => boolean} */
+function canBePhase(name, index) {
+  const phaseIndex = findPhaseIndex(name);
+  if (phaseIndex !== undefined) return index === phaseIndex;
+  return /\d/.test(name[index] ?? "") ? NUMBERED_PHASE_PATTERN.test(name.slice(0, index)) : !CIRCUIT_PATTERN.test(name.slice(0, index));
+}
+
 /**
  * Returns each three phasors whose names differ only in the letter of the phase, and then the single ones.
  * @param {Map<string, string>} phasors
@@ -54,7 +65,7 @@ const findPhaseIndex = (name) => [...name.matchAll(PHASE_PATTERN)].at(-1)?.index
 function listChoices(phasors) {
   const phases = new Map(Array.from(phasors.keys(), (name) => [name, name[findPhaseIndex(name) ?? -1]]));
   const groups = [...phasors.keys()].flatMap((name) => name.split("").flatMap((letter, index) => {
-    if (index !== (findPhaseIndex(name) ?? index)) return []; // The 1 of "LINE1 IA" is no phase.
+    if (!canBePhase(name, index)) return [];
     const names = Array.from(PHASE_LETTERS.find(([first]) => first === letter) ?? "", (phase) => name.slice(0, index) + phase + name.slice(index + 1));
     if (names.length === 0 || !names.every((other) => phasors.has(other))) return [];
     for (const member of names) phases.set(member, member[index]);
