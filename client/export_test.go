@@ -5,3 +5,6 @@ func (w *Writer) HoldMutex() (release func()) {
 	w.mutex.Lock()
 	return w.mutex.Unlock
 }
+
+// ResetWarningLogs lets the next warning of each code be logged.
+func ResetWarningLogs() { warningLogs.Clear() }

@@ -87,7 +87,11 @@ func (c *Client) joinPoints(ctx context.Context, ids []series.StreamID, interval
 	}
 	plan := c.newPlan(ids, interval)
 	plan.Tolerance = tolerance
-	return scanResult(ctx, func(ctx context.Context) (query.Result[series.Rows], error) { return c.NewExecutor().Join(ctx, plan) })
+	return scanResult(ctx, func(ctx context.Context) (query.Result[series.Rows], error) {
+		executor := c.NewExecutor()
+		executor.ReportWarning = logUncertainFlags
+		return executor.Join(ctx, plan)
+	})
 }
 
 // Nearest returns, for each of ids, the point next to timestamp in direction,

@@ -194,6 +194,16 @@ func TestRetentionRules(t *testing.T) {
 		require.Len(t, warnings, 1)
 		require.Equal(t, []any{series.WarningExpired, uint64(4)}, []any{warnings[0].Code, warnings[0].Count})
 	})
+	t.Run("ScanExcursionsWarns", func(t *testing.T) {
+		var codes []series.WarningCode
+		for part, err := range c.client.ScanExcursions(ctx, ids, series.AllTime, series.Threshold{Value: 1e9}) {
+			require.NoError(t, err)
+			for _, warning := range part.Warnings {
+				codes = append(codes, warning.Code)
+			}
+		}
+		require.Contains(t, codes, series.WarningExpired)
+	})
 	t.Run("SnapshotKeepsPoints", func(t *testing.T) {
 		_, warnings, body := c.get("completeness?stream=dist/a/angle&rate=120&snapshot=before&exclude_status=none&start=%d&end=%d", start, end)
 		require.NotContains(t, warnings, "expired")

@@ -3,6 +3,7 @@ package quantity
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -123,10 +124,10 @@ func (r Reader) checkSingleInput(ctx context.Context, checked *input, interval s
 	return count, nil
 }
 
-// fillsInterval reports whether wordCount words cover all of interval at the tag rate of i.
+// fillsInterval reports whether wordCount words cover all of interval at the tag rate of i. More words show that the tag is too low.
 func (i *input) fillsInterval(wordCount uint64, interval series.Interval) bool {
 	rateHz, err := strconv.ParseFloat(i.stream.Tags["rate"], 64)
-	return err == nil && rateHz > 0 && float64(wordCount+1) > rateHz*float64(uint64(interval.End-interval.Start))/1e9
+	return err == nil && rateHz > 0 && math.Abs(float64(wordCount)-rateHz*float64(uint64(interval.End-interval.Start))/1e9) < 1
 }
 
 // fetchDigests stores in digests that of each of ids, which can repeat.

@@ -83,3 +83,17 @@ func TestKnownIssueMissingWordAmongManyOthers(t *testing.T) {
 	}
 	expectedfailure.RequireFailure(t, err, "has no warning")
 }
+
+func TestTooLowTagRateHidesNoMissingWordOfALargeSelection(t *testing.T) {
+	source := newEmptySource(10)
+	source.addStream("status", nil, map[int64]float64{0: 0, 1e9: 0, 2e9: 0})
+	quantities := make([]*Quantity, MinListedCount)
+	for index := range quantities {
+		name := fmt.Sprint("V", index)
+		source.addStream(name, map[string]string{"rate": "0.5"}, map[int64]float64{0: 60, 1e9: 60, 2e9: 60, 3e9: 0})
+		quantities[index] = parseQuantity(t, source, strconv.Quote(name))
+	}
+	warnings, err := Reader{Source: source, StatusMask: series.BadStatusMask}.WaitForStatusWords(t.Context(), quantities, series.Interval{End: 4e9})
+	require.NoError(t, err)
+	require.Len(t, warnings, 1)
+}
