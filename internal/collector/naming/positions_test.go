@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // buildChannels returns a phasor, an analog value and a digital word for each letter. Those of a lowercase one have no name.
@@ -120,6 +121,17 @@ func TestFormerPositionsWithAnotherChangeCountGetOtherStreams(t *testing.T) {
 			require.Equal(t, names, collect(directory, history[2], 4), "the count alone moves no channel")
 		}
 	}
+}
+
+func TestKnownIssueFormerPositionsWithTheSameChangeCount(t *testing.T) {
+	catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+	firstNames := catalog.collect(t, directory, buildChannels("ab"), "magnitude")
+	catalog.collect(t, directory, buildChannels("b"), "magnitude")
+	var err error
+	if name := catalog.collect(t, directory, buildChannels("bc"), "magnitude")[0]; name == firstNames[0] {
+		err = fmt.Errorf("another channel continues %s", name)
+	}
+	expectedfailure.RequireFailure(t, err, "another channel continues")
 }
 
 func TestChannelNameSelectsNoStreamID(t *testing.T) {

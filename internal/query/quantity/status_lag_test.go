@@ -84,16 +84,27 @@ func TestKnownIssueMissingWordAmongManyOthers(t *testing.T) {
 	expectedfailure.RequireFailure(t, err, "has no warning")
 }
 
-func TestTooLowTagRateHidesNoMissingWordOfALargeSelection(t *testing.T) {
+// checkMissingWordWarning queries a large selection with the tag rate, whose samples have 1 Hz and lack one word of four.
+func checkMissingWordWarning(t *testing.T, rate string) error {
 	source := newEmptySource(10)
 	source.addStream("status", nil, map[int64]float64{0: 0, 1e9: 0, 2e9: 0})
 	quantities := make([]*Quantity, MinListedCount)
 	for index := range quantities {
 		name := fmt.Sprint("V", index)
-		source.addStream(name, map[string]string{"rate": "0.5"}, map[int64]float64{0: 60, 1e9: 60, 2e9: 60, 3e9: 0})
+		source.addStream(name, map[string]string{"rate": rate}, map[int64]float64{0: 60, 1e9: 60, 2e9: 60, 3e9: 0})
 		quantities[index] = parseQuantity(t, source, strconv.Quote(name))
 	}
 	warnings, err := Reader{Source: source, StatusMask: series.BadStatusMask}.WaitForStatusWords(t.Context(), quantities, series.Interval{End: 4e9})
-	require.NoError(t, err)
-	require.Len(t, warnings, 1)
+	if require.NoError(t, err); len(warnings) != 1 {
+		return errors.New("the sample without a word has no warning")
+	}
+	return nil
+}
+
+func TestTooLowTagRateHidesNoMissingWordOfALargeSelection(t *testing.T) {
+	require.NoError(t, checkMissingWordWarning(t, "0.5"))
+}
+
+func TestKnownIssueWordsMatchATooLowTagRate(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkMissingWordWarning(t, "0.75"), "has no warning")
 }
