@@ -50,12 +50,8 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	if err != nil {
 		return nil, nil, err
 	}
-	if isMoved {
-		if err := r.checkMovedSnapshots(ctx, presence, verified); series.HasCode(err, series.CodeDataLoss) {
-			risks = append(risks, fmt.Sprintf("no node has used this --object-store, and it lacks objects of a snapshot, as an incomplete copy does: %v", err))
-		} else if err != nil {
-			return nil, nil, err
-		}
+	if risks, err = r.verifySnapshots(ctx, presence, verified, stored, isMoved); err != nil {
+		return nil, nil, err
 	}
 	if count := revertedCount.Load(); count > 0 && !r.canReplayFlushes(base, stored) {
 		risk := fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
@@ -74,13 +70,30 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	return verified, risks, nil
 }
 
-// checkMovedSnapshots stands in for the check of the first node, which omits a location that a restore has recorded.
-func (r *restorer) checkMovedSnapshots(ctx context.Context, presence storeidentity.PresenceCheck, state *cluster.State) error {
-	return storeidentity.CheckSnapshots(ctx, r.objects, state, func(roots [][]byte) error {
-		return r.scheduler.ForEach(ctx, len(roots), maxConcurrentRanges, func(ctx context.Context, index int) error {
-			return presence.CheckCopy(ctx, roots[index], state.Ranges[index].Root)
+// verifySnapshots returns a risk for each snapshot of state that lacks an object. It checks those that stored does not vouch for.
+// In a moved store, that is all of them: the first node omits its own check at a location that a restore has recorded.
+func (r *restorer) verifySnapshots(ctx context.Context, presence storeidentity.PresenceCheck, state, stored *cluster.State, isMoved bool) (risks []string, _ error) {
+	for _, record := range state.ListSnapshots() {
+		saved := stored.FindSnapshot(record.ID)
+		if !isMoved && (series.IsScanSnapshotName(record.Name) || (saved != nil && saved.IsComplete())) {
+			continue
+		}
+		err := storeidentity.CheckSnapshot(ctx, r.objects, record, func(roots [][]byte) error {
+			return r.scheduler.ForEach(ctx, len(roots), maxConcurrentRanges, func(ctx context.Context, index int) error {
+				return presence.CheckCopy(ctx, roots[index], state.Ranges[index].Root)
+			})
 		})
-	})
+		switch {
+		case err == nil:
+		case !series.HasCode(err, series.CodeDataLoss):
+			return nil, err
+		case isMoved:
+			risks = append(risks, fmt.Sprintf("no node has used this --object-store, and it lacks objects of a snapshot, as an incomplete copy does: %v", err))
+		default:
+			risks = append(risks, fmt.Sprintf("the object store lacks objects of snapshot %q, which stays unreadable and fails each data backup until you delete it", record.Name))
+		}
+	}
+	return risks, nil
 }
 
 // isStoreMoved is false for a data backup, which has no replicas, and at format version 4, whose nodes may have recorded no location in the store.

@@ -26,3 +26,17 @@ func TestRestoreAtANewLocationRequiresTheSnapshots(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, risks)
 }
+
+func TestRestoreRequiresASnapshotThatFollowsTheCheckpointOfTheStore(t *testing.T) {
+	stored, base := makeVersionedState(cluster.FormatVersion5, 20), makeVersionedState(cluster.FormatVersion5, 30)
+	base.Snapshots["later"] = &cluster.Snapshot{Snapshot: series.Snapshot{ID: 1, Name: "later"}}
+	r := newRestorerWithCheckpoint(t, stored)
+	_, risks, err := r.verifyRoots(t.Context(), base, stored)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(risks, " "), `lacks objects of snapshot "later"`)
+
+	require.NoError(t, snapshot.WriteManifest(t.Context(), r.objects, 1, base.ListRoots()))
+	_, risks, err = r.verifyRoots(t.Context(), base, stored)
+	require.NoError(t, err)
+	require.Empty(t, risks)
+}

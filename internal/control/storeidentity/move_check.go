@@ -56,22 +56,26 @@ func (m *moveCheck) checkAllRoots(ctx context.Context) error {
 	if err := m.checkRoots(ctx, presence, roots, make([][]byte, len(roots))); err != nil {
 		return err
 	}
-	return CheckSnapshots(ctx, m.objects, state, func(snapshotRoots [][]byte) error { return m.checkRoots(ctx, presence, snapshotRoots, roots) })
+	for _, record := range state.ListSnapshots() {
+		err := CheckSnapshot(ctx, m.objects, record, func(snapshotRoots [][]byte) error { return m.checkRoots(ctx, presence, snapshotRoots, roots) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// CheckSnapshots passes the roots of each snapshot that a copy of the object store must have to checkRoots.
-func CheckSnapshots(ctx context.Context, objects objectstore.Store, state *cluster.State, checkRoots func([][]byte) error) error {
-	for _, record := range state.ListSnapshots() {
-		if !record.IsComplete() || series.IsBackupSnapshotName(record.Name) {
-			continue
-		}
-		snapshotRoots, err := snapshot.ReadManifest(ctx, objects, record.ID)
-		if err == nil {
-			err = checkRoots(snapshotRoots)
-		}
-		if err != nil {
-			return fmt.Errorf("check snapshot %q: %w", record.Name, err)
-		}
+// CheckSnapshot passes the roots of record to checkRoots, if a copy of the object store must have that snapshot.
+func CheckSnapshot(ctx context.Context, objects objectstore.Store, record *cluster.Snapshot, checkRoots func([][]byte) error) error {
+	if !record.IsComplete() || series.IsBackupSnapshotName(record.Name) {
+		return nil
+	}
+	roots, err := snapshot.ReadManifest(ctx, objects, record.ID)
+	if err == nil {
+		err = checkRoots(roots)
+	}
+	if err != nil {
+		return fmt.Errorf("check snapshot %q: %w", record.Name, err)
 	}
 	return nil
 }
