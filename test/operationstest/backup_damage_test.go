@@ -104,15 +104,16 @@ func TestBackupOverwritesNoObjectThatThePreviousOneNeeds(t *testing.T) {
 	expected := flipBit(copyPath, 1)
 	flipBit(sourcePath, 1000)
 
-	require.ErrorContains(t, backUpData(), "the backup was not replaced")
+	require.ErrorContains(t, backUpData(), "the backup was not replaced, because object")
 	actual, err := os.ReadFile(copyPath)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual), "the damage of the source has reached %s", copyPath)
 
-	flipBit(sourcePath, 1000)
-	require.ErrorContains(t, backUpData(), "delete that object in the destination")
-	require.NoError(t, os.Remove(copyPath))
+	expected = flipBit(sourcePath, 1000)
 	require.NoError(t, backUpData())
+	actual, err = os.ReadFile(copyPath)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "the intact source has not replaced %s", copyPath)
 }
 
 // writeNoise stores the times from start to start+count-1 in the stream name, and flushes them.

@@ -90,6 +90,9 @@ func (s *Service) BackUpData(ctx context.Context, request *pb.BackUpDataRequest)
 	if err != nil {
 		return nil, series.AsError(err).WithPrefix("the backup is complete, but its unneeded objects remain")
 	}
+	if err := r.recordObjectDigest(ctx); err != nil {
+		slog.Warn("the next backup will look up every object that it needs", "error", err)
+	}
 	slog.Info("backed up the data", "copied_bytes", r.copiedBytes.Load(), "deleted_objects", deletedCount)
 	return &pb.BackUpDataResponse{SnapshotTime: source.CreationTime, CopiedObjectCount: r.copiedObjectCount.Load(),
 		CopiedBytes: r.copiedBytes.Load(), DeletedObjectCount: uint64(deletedCount)}, nil
@@ -148,6 +151,10 @@ func (r *run) deleteSourceSnapshot(ctx context.Context, id series.SnapshotID) {
 
 // updateDestination sets r.next, copies its objects, and makes it the state of the destination.
 func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID) error {
+	mayLackObjects, err := r.hasChangedObjects(ctx)
+	if err != nil {
+		return err
+	}
 	state := r.ConfigStore.Snapshot()
 	source := state.FindSnapshot(sourceID)
 	if source == nil {
@@ -164,6 +171,9 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 	}
 	if copyError == nil {
 		copyError = r.repairEarlierObjects(ctx)
+	}
+	if copyError == nil && mayLackObjects {
+		copyError = r.requireNeededObjects(ctx)
 	}
 	if copyError == nil {
 		copyError = copyUnreferenced(ctx, r.Scheduler, r.Objects, r.destination)

@@ -88,7 +88,12 @@ func (r *run) readEarlierInventories(ctx context.Context) (inventories, names []
 		if err != nil {
 			return nil, nil, err
 		}
-		names = append(names, strings.Fields(string(data))...)
+		for name := range strings.FieldsSeq(strings.ReplaceAll(string(data), "\x00", "\n")) {
+			// Any other word is damage, which must not block the deletion of its inventory.
+			if snapshot.IsTreeObjectName(name) || name == snapshot.FormatManifestName(snapshot.ParseObjectName(name)) {
+				names = append(names, name)
+			}
+		}
 	}
 	slices.Sort(names)
 	return inventories, slices.Compact(names), nil

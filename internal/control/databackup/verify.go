@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -54,8 +56,10 @@ func (s *Service) replaceObject(ctx context.Context, destination objectstore.Sto
 	if err != nil {
 		return err
 	}
-	if err := s.checkReplaceable(ctx, destination, destinationURL, name); err != nil {
-		return err
+	if !treeformat.IsIntactObject(data) || !wire.HasChecksum(data) { // Without a trailer, nothing shows that its blobs are intact.
+		if err := s.checkReplaceable(ctx, destination, destinationURL, name); err != nil {
+			return err
+		}
 	}
 	return destination.Put(objectstore.WithSlowTransfers(ctx), name, data)
 }
