@@ -14,3 +14,6 @@ The range of the residuals was rejected without being built: it needs the slope 
 **What remains.** A row can still move within the noise of its samples. If the stream is less than twice as fast as the rows, the row next to a step can undershoot by up to the change of the ramp among its three samples.
 
 **Tests.** `TestDefaultDownsamplingKeepsARampAroundAStep`. `TestDefaultDownsamplingRestoresNoOscillationOnARamp` guards both bands of the filter, and passed before too. The reference of `TestResamplingEqualsTheReference` has the new limit, computed in two passes.
+
+**Speed.** `BenchmarkResampleADay` takes 3.2 to 3.3 s with the fix, of which about half is the 20 weights of each sample. Two changes that keep every bit were tried, in three alternating runs on a shared host, and dropped.
+A table of weights with their slopes took 3.0 to 3.3 s. Also weighting 128 samples for one row after another took 3.0 to 3.1 s. A cache of the weights needs times that repeat exactly, and memory for each stream, and was not built.
