@@ -223,8 +223,20 @@ func (s *State) ListMembers(group string) []*Replica {
 }
 
 // IsReady reports whether every range has an open owner and no pending slice.
-func (s *State) IsReady() bool {
-	return !slices.ContainsFunc(s.Ranges, func(r *Range) bool { return !s.IsOpen(r.Owner) || len(r.Pending) > 0 })
+func (s *State) IsReady() bool { return s.CountUnreadyRanges(1) == 0 }
+
+// CountUnreadyRanges counts the ranges without an open owner or with a pending slice, up to maxCount.
+func (s *State) CountUnreadyRanges(maxCount int) (count int) {
+	var openOwners [1024]JournalID // This cache saves the lookup in Journals, which would take most of the time.
+	for _, r := range s.Ranges {
+		cached := &openOwners[r.Owner%JournalID(len(openOwners))]
+		if len(r.Pending) == 0 && r.Owner != 0 && (*cached == r.Owner || s.IsOpen(r.Owner)) {
+			*cached = r.Owner
+		} else if count++; count >= maxCount {
+			break
+		}
+	}
+	return count
 }
 
 // Majority returns the size of a quorum in a group of groupSize members.

@@ -48,14 +48,7 @@ type balancer struct {
 	unreadySince time.Time
 }
 
-func countUnreadyRanges(state *cluster.State) (count int) {
-	for _, r := range state.Ranges {
-		if len(r.Pending) > 0 || !state.IsOpen(r.Owner) {
-			count++
-		}
-	}
-	return count
-}
+func countUnreadyRanges(state *cluster.State) int { return state.CountUnreadyRanges(len(state.Ranges)) }
 
 // observeReplays reports whether every takeover has ended, apart from a few ranges that have not for maxReplayWait.
 func (b *balancer) observeReplays(state *cluster.State) (isSettled bool) {

@@ -37,11 +37,6 @@ func (r *Replayer) waitForBacklog(ctx context.Context) {
 
 // getStartDelay counts the ranges of all nodes that are pending, or are about to be.
 func getStartDelay(state *cluster.State) time.Duration {
-	delay := minStartDelay
-	for _, r := range state.Ranges {
-		if len(r.Pending) > 0 || !state.IsOpen(r.Owner) {
-			delay += startDelayPerRange
-		}
-	}
-	return min(delay, maxStartDelay)
+	const maxCount = int((maxStartDelay - minStartDelay) / startDelayPerRange)
+	return minStartDelay + time.Duration(state.CountUnreadyRanges(maxCount))*startDelayPerRange
 }
