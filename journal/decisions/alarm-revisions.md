@@ -40,3 +40,12 @@ The limit of 24 hours keeps an import of history from paging anyone, and bounds 
 The same script and seed missed 0 of 2,770 events of each kind, and found no false one. `TestAlarmsEqualTheModelOfTheStoredPoints` passed with 2,000 seeds, of which it keeps 60.
 
 A second script wrote a tenth of the seconds of each of 120 streams up to 15 s late, and killed nodes and the rules. All 857 changes of its model arrived, 252 late ones were sent, and 87 were withdrawn. The alarms' streams equalled the model.
+
+`BenchmarkRules/rate=30` ran three times with each design, alternately, on 3 cores of a busy shared host. The worst delay was higher in each pair, for a cause that was not found.
+
+| Design | Cores | Median delay, ms | Worst delay, ms |
+| --- | --- | --- | --- |
+| Forward only | 0.46, 0.44, 0.45 | 109, 91, 90 | 251, 203, 305 |
+| With revisions | 0.46, 0.44, 0.48 | 92, 161, 94 | 494, 279, 667 |
+
+The load of the revisions after a long downtime or a large backlog of a whole fleet is not measured.
