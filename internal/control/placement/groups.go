@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -54,25 +55,48 @@ func findLeastUsedGroup(groups []string, counts map[string]int) string {
 	return slices.MinFunc(groups, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
 }
 
-// PlanGroupChange returns one node that should move to the journal group target,
-// or nil. Nodes leave a draining group, and join a group that has fewer nodes
-// than the mean by triggerDeviation. Only a group that isHealthy is a target.
+// PlanGroupChange returns one node that should move to the journal group target, or nil. Nodes leave a draining group.
+// They also even out the groups, first within each site, because one site can carry the whole load. Only a group that isHealthy is a target.
 func PlanGroupChange(state *cluster.State, isMovable func(cluster.JournalID) bool, isHealthy func(group string) bool) (_ *cluster.Journal, target string) {
 	groups := slices.DeleteFunc(state.ListAvailableGroups(), func(group string) bool { return !isHealthy(group) })
 	if len(groups) == 0 {
 		return nil, ""
 	}
-	open := state.ListOpenJournals()
-	counts := countByGroup(open)
-	target = findLeastUsedGroup(groups, counts)
-	isUnderused := float64(counts[target]) < (1-triggerDeviation)*float64(len(open))/float64(len(groups))
-	var source *cluster.Journal
+	open, bySite := state.ListOpenJournals(), map[cluster.Location][]*cluster.Journal{}
 	for _, journal := range open {
-		switch {
-		case !isMovable(journal.ID):
-		case !state.IsGroupAvailable(journal.Group):
-			return journal, target
-		case isUnderused && counts[journal.Group] >= counts[target]+2 && (source == nil || counts[journal.Group] > counts[source.Group]):
+		bySite[journal.Location.GetSite()] = append(bySite[journal.Location.GetSite()], journal)
+	}
+	counts, siteCounts := countByGroup(open), map[cluster.Location]map[string]int{}
+	for site, journals := range bySite {
+		siteCounts[site] = countByGroup(journals)
+	}
+	slices.SortStableFunc(groups, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+	for _, journal := range open {
+		if isMovable(journal.ID) && !state.IsGroupAvailable(journal.Group) {
+			return journal, findLeastUsedGroup(groups, siteCounts[journal.Location.GetSite()])
+		}
+	}
+	// No move makes a site less even, so the moves end.
+	isUseful := func(journal *cluster.Journal, target string) bool {
+		counts := siteCounts[journal.Location.GetSite()]
+		return isMovable(journal.ID) && counts[journal.Group] > counts[target]
+	}
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		if source, target := planEvenGroups(bySite[site], groups, isUseful); source != nil {
+			return source, target
+		}
+	}
+	return planEvenGroups(open, groups, isUseful)
+}
+
+// planEvenGroups returns a move to the least used of groups, if that or the source's group is triggerDeviation from the mean of journals.
+func planEvenGroups(journals []*cluster.Journal, groups []string, isUseful func(*cluster.Journal, string) bool) (source *cluster.Journal, target string) {
+	counts, mean := countByGroup(journals), float64(len(journals))/float64(len(groups))
+	target = findLeastUsedGroup(groups, counts)
+	for _, journal := range journals {
+		count := counts[journal.Group]
+		isUneven := float64(counts[target]) < (1-triggerDeviation)*mean || float64(count) >= (1+triggerDeviation)*mean
+		if isUneven && count >= counts[target]+2 && isUseful(journal, target) && (source == nil || count > counts[source.Group]) {
 			source = journal
 		}
 	}

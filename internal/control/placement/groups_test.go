@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
@@ -37,5 +39,35 @@ func TestPlanGroupChange(t *testing.T) {
 		if actual != test.expected {
 			t.Errorf("%s: the change is %q, expected %q", name, actual, test.expected)
 		}
+	}
+}
+
+func TestGroupsBecomeEvenInEachSite(t *testing.T) {
+	state, initialCounts := cluster.NewState(1, 1), map[cluster.Location][]int{"north": {10, 2, 10, 10}, "south": {6, 14, 6, 6}}
+	for site, counts := range initialCounts {
+		for index, count := range counts {
+			replica := cluster.ReplicaID{Group: string(rune('a' + index))}
+			state.Replicas[replica] = &cluster.Replica{ID: replica, GroupSize: 1}
+			for range count {
+				id := cluster.JournalID(len(state.Journals) + 1)
+				state.Journals[id] = &cluster.Journal{ID: id, Group: replica.Group, Location: site + "/rack/host"}
+			}
+		}
+	}
+	for moveCount := 0; ; moveCount++ {
+		source, target := PlanGroupChange(state, func(cluster.JournalID) bool { return true }, func(string) bool { return true })
+		if source == nil {
+			break
+		}
+		require.Less(t, moveCount, 12)
+		source.Group = target
+	}
+	counts := map[string]int{}
+	for _, journal := range state.Journals {
+		counts[string(journal.Location.GetSite())+journal.Group]++
+	}
+	for key, count := range counts {
+		require.InDelta(t, 8, count, 2, key)
+		require.Less(t, count, 10, key)
 	}
 }
