@@ -101,6 +101,9 @@ func listObjects(ctx context.Context, objects objectstore.Store) (entries, copie
 	return entries, copies, nil
 }
 
+// ListAttempts is the number of calls of List that prove an absence. One can miss both the old and the new checkpoint during a replacement.
+const ListAttempts = 3
+
 // List returns the checkpoints and fences of every cluster.
 func List(ctx context.Context, objects objectstore.Store) ([]Entry, error) {
 	entries, copies, err := listObjects(ctx, objects)

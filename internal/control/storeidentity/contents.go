@@ -24,11 +24,7 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// A listing can miss both the old and the new checkpoint during a replacement.
-	checkpointListAttempts = 3
-	maxConcurrentRanges    = 64
-)
+const maxConcurrentRanges = 64
 
 // ErrWrongStore means that a retry cannot succeed.
 var ErrWrongStore = errors.New("the object store is not the store of this cluster")
@@ -92,7 +88,7 @@ func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired 
 		// A fence can be that of another restore with the same generation number.
 		return minGeneration == 0 || (entry.Version.Generation >= minGeneration && !entry.IsFence())
 	}
-	for range checkpointListAttempts {
+	for range checkpoint.ListAttempts {
 		entries, err = checkpoint.List(ctx, objects)
 		if err != nil || slices.ContainsFunc(entries, hasGeneration) || !isRequired {
 			return entries, err

@@ -18,7 +18,7 @@ func CheckStoreAtStart(
 ) error {
 	state := dependencies.ConfigStore.Snapshot()
 	isForeign := func(entry checkpoint.Entry) bool { return entry.Version.ClusterID != state.ClusterID }
-	for range checkpointListAttempts { // A checkpoint can replace the head meanwhile.
+	for range checkpoint.ListAttempts { // A checkpoint can replace the head meanwhile.
 		entries, err := checkpoint.List(ctx, objects)
 		if err != nil {
 			return err

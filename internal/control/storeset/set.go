@@ -40,6 +40,8 @@ type Config struct {
 type Set struct {
 	// OnSuperseded, unless nil, is called if SaveCheckpoint finds a later generation in a synchronized store. Set it before any call.
 	OnSuperseded func(cause error)
+	// ReadCheckpointedRevision, unless nil, returns the current cluster.CheckpointProgress.Revision, which a partial mirror lacks. Set it before any call.
+	ReadCheckpointedRevision func(context.Context) (int64, error)
 
 	scheduler   task.Scheduler
 	configStore ConfigStore

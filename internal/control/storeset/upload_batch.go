@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -60,10 +61,10 @@ func (s *Set) confirmOrDefer(ctx context.Context, name string, joinCount uint64)
 	return nil
 }
 
-// confirmUploads fails if an object has gone to a server without its volume, which loses it when the volume returns. The first
-// request shows that the volume is still missing, and the lookups that it has returned since an upload.
+// confirmUploads fails if an object has gone to an empty volume or to an old copy, and so is lost when the right volume returns. The first
+// requests show that the volume is still missing, and the lookups that it has returned since an upload.
 // No store can be omitted: its volume can return before the next checkpoint, and all stores can lack theirs at once.
-func (s *Set) confirmUploads(ctx context.Context, names []string, joinCount uint64) error {
+func (s *Set) confirmUploads(ctx context.Context, names []string, joinCount uint64) (err error) {
 	state := s.configStore.Snapshot()
 	list := s.GetList(state)
 	stores := slices.DeleteFunc(selectWritable(list), func(store cluster.Store) bool {
@@ -72,12 +73,21 @@ func (s *Set) confirmUploads(ctx context.Context, names []string, joinCount uint
 	if len(stores) == 0 {
 		return cluster.ErrStoreJoined
 	}
+	minRevision := state.Checkpointed.Revision
+	if s.ReadCheckpointedRevision != nil && !isUnreferenced(names[0]) { // The audit log must not wait for the config store.
+		if minRevision, err = s.ReadCheckpointedRevision(ctx); err != nil {
+			return err
+		}
+	}
 	return s.CallEach(ctx, stores, func(ctx context.Context, member *Member) error {
-		// A joining store receives uploads before its membership, which only a recorded progress implies.
-		if store, _ := list.FindStore(member.Name); store.State == cluster.StoreSynchronized || store.CopiedRangeCount > 0 {
-			if err := s.checkVolume(ctx, member, state, store); err != nil {
-				return err
-			}
+		store, _ := list.FindStore(member.Name)
+		expected := makeExpectation(state, store, !list.MayLeave(store.Name))
+		checks := []func() error{
+			func() error { return s.checkVolume(ctx, member, expected) },
+			func() error { return member.checkRevision(ctx, expected, minRevision) },
+		}
+		if err := s.scheduler.ForEach(ctx, len(checks), len(checks), func(_ context.Context, index int) error { return checks[index]() }); err != nil {
+			return err
 		}
 		return s.scheduler.ForEach(ctx, len(names), maxConcurrentLookups, func(ctx context.Context, index int) error {
 			return member.requireUpload(ctx, names[index])
@@ -94,10 +104,31 @@ func (m *Member) requireUpload(ctx context.Context, name string) error {
 	return m.recordUpload(storeFailure{m.Name, fmt.Errorf("it lacks the object %q, which it has just accepted", name)}, 1)
 }
 
-// checkVolume returns ErrOutdated if store is empty.
-func (s *Set) checkVolume(ctx context.Context, m *Member, state *cluster.State, store cluster.Store) error {
-	if len(state.Stores.Stores) > 0 {
-		return s.requireMembership(ctx, m, makeExpectation(state, store, !state.Stores.MayLeave(store.Name)))
+// checkRevision returns ErrOutdated if the store is a copy from before the checkpoint of minRevision. A current store costs only a listing.
+func (m *Member) checkRevision(ctx context.Context, expected expectation, minRevision int64) (err error) {
+	if minRevision == 0 || !expected.store.IsSelfSufficient() {
+		return nil
+	}
+	var entries []checkpoint.Entry
+	for range checkpoint.ListAttempts {
+		if entries, err = checkpoint.List(ctx, m); err != nil {
+			return err
+		}
+		if head, isFound := checkpoint.FindHead(entries, expected.state); isFound && head.Version.Revision >= minRevision {
+			return nil
+		}
+	}
+	expected.minRevision = minRevision
+	return m.checkEntries(ctx, expected, entries)
+}
+
+// checkVolume returns ErrOutdated if the store is empty.
+func (s *Set) checkVolume(ctx context.Context, m *Member, expected expectation) error {
+	if expected.store.State == cluster.StoreJoining && expected.store.CopiedRangeCount == 0 {
+		return nil // It receives uploads before its membership, which only a recorded progress implies.
+	}
+	if expected.isListed {
+		return s.requireMembership(ctx, m, expected)
 	}
 	if m.LocationDigest == "" {
 		return nil
@@ -106,7 +137,7 @@ func (s *Set) checkVolume(ctx context.Context, m *Member, state *cluster.State, 
 	if isUsed {
 		m.hasHadLocation.Store(true)
 	} else if err == nil && !m.hasHadLocation.Load() { // A node stores that object only after it has begun to flush.
-		return m.CheckHead(ctx, state, 0)
+		return m.CheckHead(ctx, expected.state, 0)
 	}
 	return m.reportOutdated(expectation{}, isUsed, err)
 }

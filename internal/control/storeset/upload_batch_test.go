@@ -1,6 +1,7 @@
 package storeset
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,30 @@ func TestCheckpointInTransitDoesNotHideTheMissingVolumeOfTheOnlyStore(t *testing
 			require.ErrorIs(t, f.saveNextCheckpoint(), ErrOutdated)
 		}
 	})
+}
+
+func TestUploadFailsWhileAStoreRunsOnAnOldCopy(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"one of two":             func(*fixture) {},
+		"beside an absent store": func(f *fixture) { f.changeStore("far", excludeStore) },
+		"without a list": func(f *fixture) {
+			f.state.Stores = cluster.StoreList{}
+			f.Set = New(task.System, f, "near", Config{Name: "near", Objects: f.near, LocationDigest: "digest"})
+			require.NoError(f.t, f.near.Put(f.t.Context(), LocationPrefix+"digest", []byte{0}))
+		},
+	} {
+		runWithStores(t, name, func(t *testing.T, f *fixture) {
+			prepare(f)
+			require.NoError(t, f.saveNextCheckpoint())
+			original, earlier := f.near.Store, copyObjects(t, f.near, "")
+			require.NoError(t, f.saveNextCheckpoint())
+			revision := f.state.Checkpointed.Revision
+			f.state.Checkpointed.Revision = 0 // As in a partial mirror.
+			f.ReadCheckpointedRevision = func(context.Context) (int64, error) { return revision, nil }
+			f.near.Store = earlier
+			require.ErrorIs(t, f.Put(t.Context(), objectName+"1", []byte("x")), ErrOutdated)
+			f.near.Store = original
+			require.NoError(t, f.Put(t.Context(), objectName+"2", []byte("x")))
+		})
+	}
 }

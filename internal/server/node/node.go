@@ -183,6 +183,9 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		NewPresenceCheck: dependencies.NewPresenceCheck, Locations: n.configStore,
 	}
 	n.objects.OnSuperseded = n.configStore.MarkReplaced
+	n.objects.ReadCheckpointedRevision = func(ctx context.Context) (int64, error) {
+		return n.configStore.AdvanceCheckpointedRevision(ctx, 0, n.objects.SaveCheckpoint) // It saves nothing for the revision 0.
+	}
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.admission = admission.SelectController(ctx, n.scheduler)
 	n.channels.Scheduler = n.scheduler
