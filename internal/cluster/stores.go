@@ -53,7 +53,8 @@ type StoreList struct {
 	JoinCount uint64
 	Stores    []Store
 	// RetainsFlushes keeps the replicas from freeing flushed records, so that a restore can bring the store that left last up to date.
-	// It is set when only one self-sufficient store remains, from format version 6, and ends with that or with EndFlushRetention.
+	// It is set when only one self-sufficient store remains, also by a restore, which empties Stores.
+	// It exists from format version 6, and ends with a second such store or with EndFlushRetention.
 	RetainsFlushes bool
 	Unknown        UnknownFields
 }
@@ -90,6 +91,9 @@ func (s Store) IsSelfSufficient() bool { return s.State == StoreSynchronized && 
 func (l StoreList) MayLeave(name string) bool {
 	return slices.ContainsFunc(l.Stores, func(store Store) bool { return store.Name != name && store.IsSelfSufficient() })
 }
+
+// HasSecondCopy reports whether each flush is in two stores, or in one and in the journals.
+func (l StoreList) HasSecondCopy() bool { return l.RetainsFlushes || l.countSelfSufficient() > 1 }
 
 func (l StoreList) countSelfSufficient() (count int) {
 	for _, store := range l.Stores {

@@ -232,6 +232,25 @@ func TestScenarioTwoStores(t *testing.T) {
 		c.requireNoError(c.Restore(acceptingRestore, time.Minute))
 		c.isRestoring = false
 	})
+	runWithTwoStores(t, "the loss of the restored store before the other has joined loses no write", func(c *Cluster, failing, other *SiteStore) {
+		c.LoseConfigStore(0)
+		c.InterruptStore(failing, 5*outage, false, c.Hosts...)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+		c.WaitForStore(failing, cluster.StoreAbsent)
+		waitForFrees(c)
+		c.Sleep(rollbackTimeout)
+		c.isRestoring = true
+		crashAllNodes(c)
+		c.LoseConfigStore(0)
+		c.Sleep(50 * time.Millisecond)
+		other.Empty()
+		other.isDamaged, c.Bucket = true, failing.Bucket
+		c.InterruptStore(failing, 0, false, c.Hosts...)
+		acceptingRestore := replacingRestore
+		acceptingRestore.AcceptsDataLoss = true
+		c.requireNoError(c.Restore(acceptingRestore, time.Minute))
+		c.isRestoring = false
+	})
 	runWithTwoStores(t, "a rollback of etcd past flushes without a checkpoint loses nothing", func(c *Cluster, _, _ *SiteStore) {
 		c.isRestoring = true
 		if !c.loseFlushesWithoutCheckpoint() || c.counts[countLostObjects] == 0 {

@@ -28,7 +28,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 			ok = ok && yield([]byte(key), []byte(state.UnknownKeys[key]))
 		}
 		ok = ok && yield([]byte(settingsKey), []byte(encodeSettings(&state.Settings)))
-		if len(state.Stores.Stores) > 0 {
+		if countStoreRecords(state) > 0 {
 			ok = ok && yield([]byte(storesKey), []byte(encodeStores(&state.Stores)))
 		}
 		if !state.Tokens.IsEmpty() {
@@ -66,7 +66,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
 	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.Snapshots) +
-		len(state.Writers) + len(state.UnknownKeys) + len(listProgressEntries(state)) + min(len(state.Stores.Stores), 1)
+		len(state.Writers) + len(state.UnknownKeys) + len(listProgressEntries(state)) + countStoreRecords(state)
 	if !state.Tokens.IsEmpty() {
 		entryCount++
 	}

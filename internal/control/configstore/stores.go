@@ -11,6 +11,14 @@ import (
 
 const storesKey = statePrefix + "object-stores"
 
+// countStoreRecords returns 0 if a checkpoint of state omits storesKey, and otherwise 1.
+func countStoreRecords(state *cluster.State) int {
+	if len(state.Stores.Stores) > 0 || state.Stores.RetainsFlushes {
+		return 1
+	}
+	return 0
+}
+
 func encodeStores(list *cluster.StoreList) string {
 	record := &pb.StoreListRecord{JoinCount: list.JoinCount, RetainsFlushes: list.RetainsFlushes}
 	for _, store := range list.Stores {

@@ -26,8 +26,8 @@ const (
 	retentionCheckInterval  = 50 * time.Millisecond
 )
 
-// limitFlushRetention ends cluster.StoreList.RetainsFlushes whenever that could hold up the journal of inc, until inc ends.
-func (inc *incarnation) limitFlushRetention() {
+// limitFlushRetention ends cluster.StoreList.RetainsFlushes whenever that could hold up the journal of inc, until inc ends. The flags of its node name storeCount stores.
+func (inc *incarnation) limitFlushRetention(storeCount int) {
 	isRetaining := func(state *cluster.State) bool { return state.Stores.RetainsFlushes }
 	for {
 		if _, err := inc.configStore.WaitUntil(inc.ctx, isRetaining); err != nil {
@@ -37,6 +37,9 @@ func (inc *incarnation) limitFlushRetention() {
 		for state := inc.configStore.Snapshot(); isRetaining(state); state = inc.configStore.Snapshot() {
 			usage := inc.writer.GetUsage()
 			cause := findNeedForRelease(state, inc.journal, usage, growth.addSample(usage), inc.writer.HasFillingMember())
+			if len(state.Stores.Stores) == 0 && storeCount == 1 {
+				cause = "the restored cluster has only one object store"
+			}
 			if cause != "" {
 				if _, err := inc.configStore.Update(inc.ctx, cluster.EndFlushRetention()); err == nil {
 					slog.Error("the journals no longer keep the flushes that only one object store has", "cause", cause)

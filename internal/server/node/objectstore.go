@@ -76,7 +76,7 @@ func (n *Node) requireConfirmedWriter(share *pb.JoinShare) error {
 
 // runStoreTasks repairs objects, and on the oldest node readmits stores, once inc has confirmed its stores.
 func (n *Node) runStoreTasks(inc *incarnation) {
-	n.scheduler.Go(inc.limitFlushRetention)
+	n.scheduler.Go(func() { inc.limitFlushRetention(len(n.objects.ListMembers())) })
 	if inc.storeGate.WaitUntilConfirmed(inc.ctx) != nil {
 		return
 	}
