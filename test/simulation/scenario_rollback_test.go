@@ -5,6 +5,7 @@ package simulation
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,12 +90,22 @@ func TestScenarioRestoreIgnoresAnEmptyDiskThatJoinedARollbackBeforeTheFinalizati
 // rollBackWithDelayedFlush returns once a flush that a killed node had sent has committed in the rolled-back history.
 func rollBackWithDelayedFlush(c *Cluster) {
 	waitForFlushes(c)
-	for _, node := range c.Nodes {
-		for _, member := range c.EtcdMembers {
-			node.Host.BlockLink(member.Host, 4*time.Second)
+	state, endTime := c.GetState(), c.Now()+4*time.Second
+	// The lookup of its new objects follows the last read of etcd by a flush, and precedes its transaction.
+	c.Bucket.OnRead = func(name string, offset int64, length int) {
+		for _, node := range c.Nodes {
+			isWriter := func(journal *cluster.Journal) bool {
+				return journal.Node == node.Name && strings.HasPrefix(name, journal.ID.String())
+			}
+			if offset == 0 && length == 1 && slices.ContainsFunc(state.ListOpenJournals(), isWriter) {
+				for _, member := range c.EtcdMembers {
+					node.Host.BlockLink(member.Host, endTime-c.Now())
+				}
+			}
 		}
 	}
 	c.Sleep(2 * c.Settings.Node.FlushInterval)
+	c.Bucket.OnRead = nil
 	earlier := c.GetState()
 	c.stopReplicas(0) // Each start saves a checkpoint that contradicts earlier.
 	c.Sleep(500 * time.Millisecond)

@@ -5,5 +5,5 @@
 - **Cause:** the check before a commit read only objects that an old copy has too.
 - **Fix:** it also reads the checkpointed revision from etcd, and requires a head of that revision in each synchronized store.
 - **Remains:** a copy that has the last checkpoint passes, because it has the cluster's whole history.
-- **Test:** `TestUploadFailsWhileAStoreRunsOnAnOldCopy`.
+- **Test:** `TestUploadFailsWhileAStoreRunsOnAnOldCopy`. Two scenarios delayed the transaction of a flush by blocking all traffic to etcd, which now stopped that read instead. They block it after the read.
 - **Cost:** for each commit, one read of etcd, and one listing in each store, concurrently with the read of its membership.

@@ -27,6 +27,8 @@ type Bucket struct {
 	Objects *memory.Store
 	// OnDelete, unless nil, is called after each deletion by a client.
 	OnDelete func(names []string)
+	// OnRead, unless nil, is called when a read arrives.
+	OnRead func(name string, offset int64, length int)
 	// RefusedPrefix, unless empty, makes each put of a name with that prefix fail.
 	RefusedPrefix string
 	// MaxUploadBytes, unless 0, makes each larger put fail, as in a store that is nearly full.
@@ -175,6 +177,9 @@ func (c client) sendUpload(ctx context.Context, name string, data []byte, put fu
 func (c client) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var data []byte
 	err := c.sendRequest(ctx, 0, func(ctx context.Context) (err error) {
+		if c.bucket.OnRead != nil {
+			c.bucket.OnRead(name, offset, length)
+		}
 		if c.bucket.IsUnreadable[name] {
 			return ErrUnavailable
 		}
