@@ -3,6 +3,8 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -87,10 +89,21 @@ func (c *Cluster) restoreUntilSuccessful() {
 		if strings.Contains(err.Error(), "stop the other replicas") && c.checker.isRolledBack() {
 			c.stopReplicas(restoreReplicaTimeout / 2)
 		}
+		c.stopRetiredReplicas(err)
 		c.Sleep(restoreRetryDelay)
 		config.ReplicaAddresses = nil
 		for _, r := range c.Replicas {
 			config.ReplicaAddresses = append(config.ReplicaAddresses, r.Name)
+		}
+	}
+}
+
+// stopRetiredReplicas switches off each machine that has a replacement, if refusal names its records of an earlier generation.
+func (c *Cluster) stopRetiredReplicas(refusal error) {
+	for _, address := range slices.Sorted(maps.Keys(c.replicasByAddress)) {
+		if r := c.replicasByAddress[address]; r.isRetired && strings.Contains(refusal.Error(), fmt.Sprintf("at %q has records of generation", address)) {
+			r.Disable()
+			r.Crash(0)
 		}
 	}
 }

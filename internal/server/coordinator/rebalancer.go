@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -21,7 +22,9 @@ const (
 	// maxCongestionWait bounds the wait before each batch, because added nodes may be what ends the congestion.
 	maxCongestionWait = 500 * time.Millisecond
 	// The sources of a plan are divided into batchCount batches, so the waits do not grow with the cluster.
-	batchCount = 8
+	// A busy source first flushes for seconds, which shortens its replay, so the plan of a busy cluster has busyBatchCount.
+	batchCount     = 8
+	busyBatchCount = 3
 	// The next batch waits for the replays, for up to maxReplayWait, once the sources have had minAwaitedBytes in their journals.
 	// A batch whose replays congest the cluster halves the next one, and any other doubles it.
 	minAwaitedBytes = 8 << 20
@@ -53,14 +56,15 @@ func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]clu
 
 // runPlan abandons plan if a replay is slow. The next plan waits for its end.
 func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) {
-	sources, maxBatchSize := slices.Sorted(maps.Keys(plan)), (len(plan)+batchCount-1)/batchCount
+	sources := sortSources(plan, statuses)
+	maxBatchSize := max((len(plan)+batchCount-1)/batchCount, (countBusy(sources, statuses)+busyBatchCount-1)/busyBatchCount)
 	batchSize, stragglerCount := maxBatchSize, countUnreadyRanges(r.store.Snapshot())
 	var unreplayedBytes int64
 	for len(sources) > 0 {
 		wasCongested := r.waitWhileCongested(ctx)
 		batch := sources[:min(batchSize, len(sources))]
 		sources = sources[len(batch):]
-		_ = r.scheduler.ForEach(ctx, len(batch), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
+		_ = r.scheduler.ForEach(ctx, len(batch), max(maxConcurrentHandoffs, countBusy(batch, statuses)), func(ctx context.Context, index int) error {
 			r.flushIfBusy(ctx, batch[index], statuses[batch[index]])
 			r.handOff(ctx, batch[index], plan[batch[index]])
 			return ctx.Err()
@@ -82,6 +86,27 @@ func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]c
 			batchSize = min(2*batchSize, maxBatchSize)
 		}
 	}
+}
+
+// sortSources puts first those with the largest backlog, and then those with the highest rate.
+func sortSources(plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) []cluster.JournalID {
+	return slices.SortedFunc(maps.Keys(plan), func(a, b cluster.JournalID) int {
+		return cmp.Or(cmp.Compare(statuses[b].GetBacklogPointsPerSecond(), statuses[a].GetBacklogPointsPerSecond()),
+			cmp.Compare(statuses[b].GetRecentPointsPerSecond(), statuses[a].GetRecentPointsPerSecond()), cmp.Compare(a, b))
+	})
+}
+
+func isBusy(status *pb.NodeStatus) bool {
+	return status.GetRecentPointsPerSecond() >= minBusyRate && status.GetUnflushedJournalBytes() >= minAwaitedBytes
+}
+
+func countBusy(sources []cluster.JournalID, statuses nodeStatuses) (count int) {
+	for _, source := range sources {
+		if isBusy(statuses[source]) {
+			count++
+		}
+	}
+	return count
 }
 
 // waitWhileCongested reports whether the congestion has outlasted maxCongestionWait.
@@ -122,7 +147,7 @@ func (r *rebalancer) isCongested() (isCongested bool) {
 // that for a high rate, and would have to rewrite all ranges of the node to serve the few that move.
 func (r *rebalancer) flushIfBusy(ctx context.Context, source cluster.JournalID, status *pb.NodeStatus) {
 	journal := r.store.Snapshot().Journals[source]
-	if journal == nil || status.GetRecentPointsPerSecond() < minBusyRate || status.GetUnflushedJournalBytes() < minAwaitedBytes {
+	if journal == nil || !isBusy(status) {
 		return
 	}
 	ctx, cancel := r.scheduler.WithTimeout(ctx, maxReplayWait)
