@@ -95,6 +95,19 @@ func TestEachBatchWaitsForThePreviousReplays(t *testing.T) {
 	})
 }
 
+func TestBusySourcesMoveInFewBatchesAndThoseThatAreBehindFirst(t *testing.T) {
+	plan, statuses := map[cluster.JournalID][]cluster.Move{}, nodeStatuses{}
+	for id := range cluster.JournalID(24) {
+		plan[id] = nil
+		statuses[id] = &pb.NodeStatus{RecentPointsPerSecond: new(minBusyRate + float64(id)), UnflushedJournalBytes: minAwaitedBytes}
+	}
+	statuses[5].BacklogPointsPerSecond = 1
+	sources := sortSources(plan, statuses)
+	require.Equal(t, []cluster.JournalID{5, 23, 22}, sources[:3])
+	require.Equal(t, 8, computeMaxBatchSize(sources, statuses))
+	require.Equal(t, 3, computeMaxBatchSize(sources, nil), "idle sources")
+}
+
 func TestRebalancingWaitsForAFewReplaysForALimitedTime(t *testing.T) {
 	runTest(t, func(t taskT, c *testCluster) {
 		state, b := cluster.NewState(1, stragglerDivisor), &balancer{scheduler: c.scheduler}

@@ -57,7 +57,7 @@ func (r *rebalancer) start(ctx context.Context, plan map[cluster.JournalID][]clu
 // runPlan abandons plan if a replay is slow. The next plan waits for its end.
 func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) {
 	sources := sortSources(plan, statuses)
-	maxBatchSize := max((len(plan)+batchCount-1)/batchCount, (countBusy(sources, statuses)+busyBatchCount-1)/busyBatchCount)
+	maxBatchSize := computeMaxBatchSize(sources, statuses)
 	batchSize, stragglerCount := maxBatchSize, countUnreadyRanges(r.store.Snapshot())
 	var unreplayedBytes int64
 	for len(sources) > 0 {
@@ -94,6 +94,10 @@ func sortSources(plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuse
 		return cmp.Or(cmp.Compare(statuses[b].GetBacklogPointsPerSecond(), statuses[a].GetBacklogPointsPerSecond()),
 			cmp.Compare(statuses[b].GetRecentPointsPerSecond(), statuses[a].GetRecentPointsPerSecond()), cmp.Compare(a, b))
 	})
+}
+
+func computeMaxBatchSize(sources []cluster.JournalID, statuses nodeStatuses) int {
+	return max((len(sources)+batchCount-1)/batchCount, (countBusy(sources, statuses)+busyBatchCount-1)/busyBatchCount)
 }
 
 func isBusy(status *pb.NodeStatus) bool {
