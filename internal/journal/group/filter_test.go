@@ -2,9 +2,12 @@ package group
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster/peer"
@@ -12,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestFilterAcceptsNoAnswerOfAReplicaThatIgnoresIt(t *testing.T) {
@@ -39,16 +43,52 @@ func (pagingReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest, 
 	return send(&pb.ReadSliceResponse{Span: request.Span, Blocks: [][]byte{pb.Marshal(block)}, FilterResult: result})
 }
 
-type pagingNetwork struct{ peer.Network }
+type singleReplicaNetwork struct {
+	peer.Network
+	replica peer.Replica
+}
 
-func (pagingNetwork) Replica(string) peer.Replica { return pagingReplica{} }
+func (n singleReplicaNetwork) Replica(string) peer.Replica { return n.replica }
 
 func TestPagesOfIdentitiesHaveEachStreamOnce(t *testing.T) {
 	state := (&delayedGroup{delaysMs: make([][]time.Duration, 1)}).makeState()
-	reader := NewSliceReader(Client{Scheduler: task.System, Network: pagingNetwork{}})
+	reader := NewSliceReader(Client{Scheduler: task.System, Network: singleReplicaNetwork{replica: pagingReplica{}}})
 	deltas, err := reader.ReadIdentities(t.Context(), state, state.Ranges[0], series.StreamID{}, series.StreamID{2})
 	require.NoError(t, err)
 	require.Len(t, deltas, 2)
 	require.Len(t, deltas[series.StreamID{1}], 1)
 	require.Len(t, deltas[series.StreamID{2}], 1)
+}
+
+// emptyReplica has no record of any range.
+type emptyReplica struct {
+	peer.Replica
+	requestCount *atomic.Int64
+}
+
+func (r emptyReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
+	r.requestCount.Add(1)
+	return send(&pb.ReadSliceResponse{Span: request.Span, FilterResult: new(pb.FilterResult)})
+}
+
+func TestKnownIssueEachEmptySliceCostsARequest(t *testing.T) {
+	const rangeCount, check = 1024, "the requests follow the ranges and not the records"
+	var requestCount atomic.Int64
+	state := (&delayedGroup{delaysMs: make([][]time.Duration, 1)}).makeState()
+	reader := NewSliceReader(Client{Scheduler: task.System, Network: singleReplicaNetwork{replica: emptyReplica{requestCount: &requestCount}}})
+	inherited := *state.Ranges[0]
+	state.Ranges = nil
+	for index := range uint32(rangeCount) {
+		inherited.Index = index
+		state.Ranges = append(state.Ranges, new(inherited))
+	}
+	for _, record := range state.Ranges {
+		_, err := reader.ReadIdentities(t.Context(), state, record, uuid.Nil, uuid.Max)
+		require.NoError(t, err)
+	}
+	var err error
+	if requestCount.Load() > rangeCount/16 {
+		err = fmt.Errorf("%s: requestCount=%d", check, requestCount.Load())
+	}
+	expectedfailure.RequireFailure(t, err, check)
 }
