@@ -55,6 +55,8 @@ Three alternating runs of each version, of 60 s, on 8 dedicated cores each. Stal
 
 On those fast cores, the last two were too short for 0.5.0 to fill its buffers reliably. On five shared cores, the commit before this work stalled `slow-store` for over 22 s, and its final flush took 47 s.
 The same flush now takes 2.6 s there.
+On those five cores, `slow-store-replay` stalled for 92 ms and was read back, and its 131 MiB were released after 18 s. With one replica down and another pausing for 60 ms in every 80,
+`slow-store` stalled for 80 ms, without a read-back. That run was read back when it shared the cores with two other clusters. Its flushes then took 7 s, and writes stalled for 1,046 ms.
 
 ## Cost
 
@@ -68,6 +70,15 @@ The same flush now takes 2.6 s there.
 Concurrent batches do not scatter leaves, because each writes its own together. Stored bytes are equal. The flushes took 6.8 and 7.1 ns of CPU time for each point, against 7.0 and 6.4.
 The prediction decodes each tail and parses each bottom node a second time, which is about a sixth of the CPU time of `BenchmarkLargeRange`, whose flushes have 6 s of points.
 A flush can hold 64 MiB more, for what it has read ahead. Its responses in flight fell from at most 256 MiB to 64.
+
+Three alternating runs of 15 s on 32 cores, all read back, show no cost beyond their spread, except for CPU time in `fleet-crash`. The later build also has all other changes since 0.5.0.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| `fleet-crash`: stall; final flush, in ms | 44 to 63; 413 to 461 | 42 to 47; 443 to 482 |
+| M points for each CPU second | 0.46 to 0.50 | 0.45 to 0.46 |
+| `peer`: M points/s; final flush in ms | 85 to 92; 491 to 884 | 84 to 90; 470 to 930 |
+| Stall in ms | 31 to 51 | 34 to 102 |
 
 ## What failed
 

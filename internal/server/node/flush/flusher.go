@@ -106,6 +106,11 @@ type Flusher struct {
 	unflushedBytes atomic.Int64 // In the journal.
 	// flushGrowthBytes is what the writes during the last flush have added to the buffers.
 	flushGrowthBytes atomic.Int64
+	// unflushableBytes is a recent result of writebuffer.Set.MeasureUnflushable.
+	unflushableBytes atomic.Int64
+
+	// replayMutex is held during the commit of a replay of spilled mutations, and during maintenance and undos. It follows mutex.
+	replayMutex task.Mutex
 
 	// mutex is held during a flush, and guards the remaining fields.
 	mutex     task.Mutex
@@ -127,7 +132,7 @@ func NewFlusher(config FlusherConfig) *Flusher {
 	firstDelay := minDelay + time.Duration(random.Float64()*float64(config.Interval-minDelay))
 	return &Flusher{
 		config: config, scheduler: config.Scheduler, jitter: random.Float64(), mayBeDue: task.NewSignal(), spillMayBeDue: task.NewSignal(),
-		mutex: config.Scheduler.NewMutex(), nextDelay: firstDelay,
+		mutex: config.Scheduler.NewMutex(), replayMutex: config.Scheduler.NewMutex(), nextDelay: firstDelay,
 		queue: &hostQueue{scheduler: config.Scheduler, network: config.Network, journalID: config.JournalID},
 	}
 }
@@ -156,7 +161,15 @@ func (f *Flusher) getBufferUtilization() float64 {
 func (f *Flusher) isBufferLarge() bool {
 	pressure := admission.Pressure{Utilization: f.getBufferUtilization(), RelativeUse: 1}
 	// No other node frees this space, so a smaller jitter must leave enough of it for the wait and the flush.
-	return pressure.IsFlushDue(admission.FlushWatermark, f.jitter/8) || f.isFlushLate()
+	return (pressure.IsFlushDue(admission.FlushWatermark, f.jitter/8) || f.isFlushLate()) && !f.isFlushUseless()
+}
+
+// isFlushUseless reports whether the buffers mostly belong to ranges that must first replay, and still have room.
+// Flushes would then follow each other without a pause, and delay that replay.
+func (f *Flusher) isFlushUseless() bool {
+	space := f.config.Buffers.GetSpace()
+	flushable := admission.Space{UsedBytes: space.UsedBytes - f.unflushableBytes.Load(), LimitBytes: space.LimitBytes}
+	return flushable.GetUtilization() < minUsefulShare && space.GetUtilization() < maxPeakUtilization
 }
 
 // isFlushLate reports whether the buffers would become too full during a flush like the last one.
@@ -285,6 +298,29 @@ func (f *Flusher) lockMutex(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return nil
+}
+
+// lockRoots excludes all other changes of the roots of ranges without inherited slices.
+func (f *Flusher) lockRoots() {
+	f.mutex.Lock()
+	f.replayMutex.Lock()
+}
+
+// lockRootsUnlessDone is lockRoots, but fails when ctx ends.
+func (f *Flusher) lockRootsUnlessDone(ctx context.Context) error {
+	if err := f.lockMutex(ctx); err != nil {
+		return err
+	}
+	if !f.replayMutex.LockUnlessDone(ctx) {
+		f.mutex.Unlock()
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (f *Flusher) unlockRoots() {
+	f.replayMutex.Unlock()
+	f.mutex.Unlock()
 }
 
 // flushBuffers has the results of Flush. It leaves unreadable ranges to the next flush. It requires the mutex.

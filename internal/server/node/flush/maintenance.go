@@ -40,16 +40,16 @@ func (f *Flusher) MaintainTrees(ctx context.Context, work Maintenance) error {
 	var firstError error
 	rangeLimit := firstStepRanges
 	for nextIndex := 0; nextIndex < len(f.config.GetState().Ranges); {
-		f.mutex.Lock()
+		f.lockRoots()
 		if work.Relocation != nil && f.getMaxQueueWait() == 0 {
-			f.mutex.Unlock()
+			f.unlockRoots()
 			break
 		}
 		startTime := f.scheduler.Now()
 		var ranges []*cluster.Range
 		ranges, nextIndex = f.selectAffectedRanges(work, nextIndex, rangeLimit)
 		err := f.config.Committer.commitMaintenance(ctx, ranges, work)
-		f.mutex.Unlock()
+		f.unlockRoots()
 		if _, isPartial := errors.AsType[tree.SkippedRangesError](err); err != nil && !isPartial {
 			return err
 		}
@@ -97,8 +97,8 @@ func (f *Flusher) hasDeferredMutations(record *cluster.Range) bool {
 }
 
 func (f *Flusher) applyDeferredStep(ctx context.Context, index int) (hasAdvanced bool, _ error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.lockRoots()
+	defer f.unlockRoots()
 	record := f.config.GetState().Ranges[index]
 	if !f.hasDeferredMutations(record) {
 		return false, nil
@@ -109,8 +109,8 @@ func (f *Flusher) applyDeferredStep(ctx context.Context, index int) (hasAdvanced
 
 // DropDamage commits a root without the damage that a verification of the range has found.
 func (f *Flusher) DropDamage(ctx context.Context, index uint32, verified *tree.Verification) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.lockRoots()
+	defer f.unlockRoots()
 	ranges := f.config.GetState().Ranges
 	if int(index) >= len(ranges) || ranges[index].Owner != f.config.JournalID {
 		return writebuffer.NewNotServedError(index)

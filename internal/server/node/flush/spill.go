@@ -19,10 +19,14 @@ const (
 	spillWatermark = 0.7
 	// While other ranges flush, those that cannot spill only if they hold minUnflushableShare of the limit.
 	minUnflushableShare = 0.2
-	// Without an outage, spills are minRangeSpillGap apart. No replay keeps up with producers that fill the buffers faster.
+	// Each spill closes a segment, which can cost a replay one step for each range. So spills are minSpillGap apart.
+	minSpillGap = 200 * time.Millisecond
+	// Without an outage, they are minRangeSpillGap apart. No replay keeps up with producers that fill the buffers faster.
 	minRangeSpillGap = time.Second
-	// A flush without progress for spillStallTimeout is not expected to free the buffers in time.
+	// From stallWatermark on, a flush without progress for spillStallTimeout is not expected to free the buffers in time.
+	// Below it, no write is refused, so a slow upload has progressTimeout.
 	spillStallTimeout = time.Second
+	stallWatermark    = 0.75
 	// minSpillCheckGap bounds the cost of the checks that writes cause, each of which visits the node's ranges.
 	minSpillCheckGap = 5 * time.Millisecond
 )
@@ -32,6 +36,13 @@ func (f *Flusher) isSpillDue(isBlocked bool) bool {
 	space := f.config.Buffers.GetSpace()
 	total, active := space.GetUtilization(), float64(f.config.Buffers.ActiveBytes())/float64(space.LimitBytes)
 	return total >= spillWatermark || (total >= 2*generationShare && active >= minGenerationShare) || (isBlocked && active >= generationShare)
+}
+
+func (f *Flusher) isFlushBlocked() bool {
+	if f.config.Buffers.GetSpace().GetUtilization() >= stallWatermark {
+		return f.config.Health.isBlocked(spillStallTimeout)
+	}
+	return f.config.Health.isBlocked(progressTimeout)
 }
 
 // catchUpTime is the time for which ranges may still spill after the cause has ended.
@@ -56,15 +67,17 @@ func (f *Flusher) runSpills(ctx context.Context) {
 	var spilledAt time.Time
 	checkedAt := f.scheduler.Now()
 	for f.scheduler.Wait(ctx, f.spillMayBeDue) {
-		elapsed, isBlocked := f.scheduler.Since(checkedAt).Abs(), f.config.Health.isBlocked(spillStallTimeout)
+		elapsed, isBlocked := f.scheduler.Since(checkedAt).Abs(), f.isFlushBlocked()
 		checkedAt = f.scheduler.Now()
 		unflushable := admission.Space{LimitBytes: f.config.Buffers.LimitBytes()}
 		var hasBlockedRange bool
 		if f.GetUnflushedBytes() > 0 {
 			unflushable.UsedBytes, hasBlockedRange = f.config.Buffers.MeasureUnflushable(f.config.GetState())
 		}
+		f.unflushableBytes.Store(unflushable.UsedBytes)
 		followsOutage := outage.advance(elapsed, isBlocked)
 		followsBlockedRange := blockedRanges.advance(elapsed, hasBlockedRange) && f.scheduler.Since(spilledAt).Abs() >= minRangeSpillGap
+		f.expediteReplay(ctx, unflushable, followsOutage)
 		maySpill := isBlocked || (followsOutage || followsBlockedRange) && unflushable.GetUtilization() >= minUnflushableShare
 		// After the loss of a majority, the buffers may have the only copy.
 		if !maySpill || !f.isSpillDue(isBlocked) || f.config.GetState().HasLostMajority(f.config.JournalID) {
@@ -72,13 +85,20 @@ func (f *Flusher) runSpills(ctx context.Context) {
 			continue
 		}
 		spilledAt = checkedAt
-		hasSpace := f.spillBuffers(ctx, isBlocked)
-		if !hasSpace { // Each spill discards only the older generation.
-			hasSpace = f.spillBuffers(ctx, isBlocked)
+		if hasSpace := f.spillBuffers(ctx, isBlocked); !hasSpace { // Each spill discards only the older generation.
+			f.spillBuffers(ctx, isBlocked)
 		}
-		if !hasSpace {
-			f.scheduler.Sleep(ctx, flushCheckInterval)
-		}
+		f.scheduler.Sleep(ctx, minSpillGap)
+	}
+}
+
+// expediteReplay shortens the pauses of a replay whose ranges fill the buffers. A spill empties those, but makes the replay
+// more urgent: it must now outrun the writes. Only after an outage, when all nodes catch up at once, does it still yield.
+func (f *Flusher) expediteReplay(ctx context.Context, unflushable admission.Space, followsOutage bool) {
+	if !followsOutage && f.config.Buffers.CountSpilledRanges(f.config.GetState()) > 0 {
+		admission.RecordUtilization(ctx, 1)
+	} else if unflushable.GetUtilization() >= minUnflushableShare {
+		admission.RecordUtilization(ctx, admission.FlushWatermark)
 	}
 }
 
@@ -107,10 +127,17 @@ func (f *Flusher) CommitReplay(ctx context.Context, updates []writebuffer.Update
 	if !slices.ContainsFunc(updates, isSpilled) {
 		return f.config.Committer.CommitUpdates(ctx, updates)
 	}
-	if err := f.lockMutex(ctx); err != nil {
-		return nil, err
+	// A later flush leaves these ranges out until their replay has ended.
+	if slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return f.config.Buffers.IsInFlush(update.Base.Index) }) {
+		if err := f.lockMutex(ctx); err != nil {
+			return nil, err
+		}
+		f.mutex.Unlock()
 	}
-	defer f.mutex.Unlock()
+	if !f.replayMutex.LockUnlessDone(ctx) {
+		return nil, ctx.Err()
+	}
+	defer f.replayMutex.Unlock()
 	var rebased []writebuffer.Update
 	state := f.config.GetState()
 	for _, update := range updates {

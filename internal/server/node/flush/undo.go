@@ -32,10 +32,10 @@ type RangeUndo struct {
 // beginChange is called for each range that the step changes, and its result after the commit.
 func (f *Flusher) CommitUndoStep(ctx context.Context, undos []RangeUndo, beginChange func(rangeIndex uint32) (end func()),
 ) ([]RangeUndo, error) {
-	if err := f.config.Health.WaitUnlessFailing(ctx, f.lockMutex); err != nil {
+	if err := f.config.Health.WaitUnlessFailing(ctx, f.lockRootsUnlessDone); err != nil {
 		return nil, err
 	}
-	defer f.mutex.Unlock()
+	defer f.unlockRoots()
 	batch := undos[:min(len(undos), maxUndoStepRanges)]
 	updates := make([]writebuffer.Update, len(batch))
 	hold := f.config.Committer.config.Pins.NewHold(f.config.JournalID)

@@ -144,7 +144,9 @@ func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 // Run replays until ctx ends.
 func (r *Replayer) Run(ctx context.Context) {
 	for r.config.Scheduler.Wait(ctx, r.hasWork) {
-		r.waitForBacklog(ctx)
+		if !r.IsFinished(r.config.GetState()) { // A spill causes no backlog.
+			r.waitForBacklog(ctx)
+		}
 		r.replayPending(ctx)
 	}
 }
@@ -154,18 +156,22 @@ func (r *Replayer) replayPending(ctx context.Context) {
 	scheduler := r.config.Scheduler
 	admission.StartSlowly(ctx)
 	var previous runningCommit
+	var hasAdvanced bool
 	for ctx.Err() == nil {
 		state := r.config.GetState()
 		pending := slices.DeleteFunc(r.listPending(state), previous.hasRange)
 		if len(pending) == 0 && len(previous.ranges) == 0 {
 			return
 		}
+		if hasAdvanced && len(previous.ranges) == 0 { // The last step had all ranges. The other half is now read during this commit.
+			pending = pending[:(len(pending)+1)/2]
+		}
 		step := &replayStep{limitBytes: cmp.Or(r.config.StepBytes, defaultStepBytes)}
 		if reducedBytes := r.reducedStepBytes.Load(); reducedBytes > 0 {
 			step.limitBytes = min(step.limitBytes, reducedBytes)
 		}
 		updates := r.readStep(ctx, state, pending, step)
-		if hasAdvanced := previous.wait(); !hasAdvanced && (len(previous.ranges) > 0 || len(updates) == 0) {
+		if hasAdvanced = previous.wait(); !hasAdvanced && (len(previous.ranges) > 0 || len(updates) == 0) {
 			scheduler.Sleep(ctx, replayRetryDelay)
 		}
 		previous = r.startCommit(ctx, updates)

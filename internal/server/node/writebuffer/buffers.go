@@ -73,6 +73,8 @@ type Range struct {
 	isStopped atomic.Bool
 	// spilledSequence is the last record whose mutations a spill has discarded. It changes only while mutex is held.
 	spilledSequence atomic.Uint64
+	// isInFlush is set while a Frozen has the range, even after a spill.
+	isInFlush atomic.Bool
 	// unreadableAt is the flushed position at which a flush or a replay could last not read the range, or nil.
 	unreadableAt atomic.Pointer[cluster.Position]
 	// sizeBytes is frozenBytes plus the size of the buffers.

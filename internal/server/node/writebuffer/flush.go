@@ -92,6 +92,7 @@ func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen, inclu
 	}
 	b.moveToFrozen(r, frozen.sequence)
 	r.isFlushing, r.flushInput = true, r.frozen
+	r.isInFlush.Store(true)
 	frozen.ranges = append(frozen.ranges, r)
 }
 
@@ -221,6 +222,13 @@ func (b *Set) endFlush(r *Range, dropsFrozen bool) {
 		b.releaseFrozenBytes(r)
 	}
 	r.isFlushing = false
+	r.isInFlush.Store(false)
+}
+
+// IsInFlush reports whether the running flush may still commit a root of the range index.
+func (b *Set) IsInFlush(index uint32) bool {
+	r, isFound := b.latestRanges.Load(index)
+	return isFound && r.(*Range).isInFlush.Load()
 }
 
 // releaseFrozenBytes requires the mutex of r.
