@@ -35,22 +35,27 @@ func (f *fixture) damageCatalog(t *testing.T, stream series.Stream) {
 func TestRulesKeepTheirResultsWhenARepairDropsAnInput(t *testing.T) {
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
 	getRange := func(name string) uint32 { return series.RangeOf(series.IDFromName(name), f.connection.RangeCount()) }
-	input, receiver := newStream("input/value"), startWebhook(t)
-	require.NotContains(t, []uint32{getRange("derived"), getRange("alarms/low")}, getRange(input.Name))
-	f.writePoints(t, input, []int64{1}, 60)
-	quoted := strconv.Quote(input.Name)
-	path := writeFile(t, formatDerivedStream("derived", quoted, "derived", "")+formatAlarm("low", quoted, receiver, "below = 59"))
-	rules := f.startCommand(t, "rules", path)
-	rules.waitForLog(t, "evaluating alarms")
-	expectedValues, expectedEvents := []float64{60}, []string(nil)
-	for _, isStopped := range []bool{false, true} {
+	var usedRanges []uint32
+	for _, name := range []string{"running", "stopped"} {
+		input, output, receiver := newStream("input/"+name), "derived/"+name, startWebhook(t)
+		usedRanges = append(usedRanges, getRange(output), getRange("alarms/"+name))
+		require.NotContains(t, usedRanges, getRange(input.Name))
+		usedRanges = append(usedRanges, getRange(input.Name))
+		f.writePoints(t, input, []int64{1}, 60)
+		alarmPath := writeFile(t, formatAlarm(name, strconv.Quote(input.Name), receiver, "below = 59"))
+		alarms := f.startCommand(t, "rules", alarmPath)
+		alarms.waitForLog(t, "evaluating alarms")
 		now := time.Now().UnixNano()
 		f.writePoints(t, input, []int64{now, now + 1}, 58, 60)
-		expectedValues, expectedEvents = append(expectedValues, 58, 60), append(expectedEvents, "raised 58", "cleared 60")
-		receiver.waitForEvents(t, expectedEvents...)
-		f.waitForValues(t, "derived", expectedValues...)
-		if isStopped {
-			rules.terminate(t)
+		receiver.waitForEvents(t, "raised 58", "cleared 60")
+
+		// This process starts after the writes, so that it has no job left at the repair.
+		derivedPath := writeFile(t, formatDerivedStream(name, strconv.Quote(input.Name), output, ""))
+		derived := f.startCommand(t, "rules", derivedPath)
+		derived.waitForLog(t, `derived streams with a backlog","count":0`)
+		if name == "stopped" {
+			alarms.terminate(t)
+			derived.terminate(t)
 			f.writePoints(t, input, []int64{0}, 60) // The catalog becomes newer than the cursors.
 		}
 		_, err := f.connection.PreviewRetentionRule(t.Context(), series.RetentionRule{Prefix: "input/", RawAge: time.Hour}, false) // This flushes.
@@ -59,15 +64,20 @@ func TestRulesKeepTheirResultsWhenARepairDropsAnInput(t *testing.T) {
 		_, err = f.connection.Verify(t.Context(), client.VerifyOptions{Ranges: []uint32{getRange(input.Name)}, DropDamage: true})
 		require.NoError(t, err)
 		f.waitForValues(t, input.Name)
-		if isStopped {
-			rules = f.startCommand(t, "rules", path)
+		if name == "stopped" {
+			f.startCommand(t, "rules", alarmPath)
+			derived = f.startCommand(t, "rules", derivedPath)
 		}
-		rules.waitForLog(t, "a derived stream keeps its old points")
-		f.waitForValues(t, "derived", expectedValues...)
+		derived.waitForLog(t, "a derived stream keeps its old points")
+
+		t.Log("a late event, whose revision follows any that the repair has caused")
+		now = time.Now().UnixNano()
+		f.writePoints(t, input, []int64{now, now + 3}, 60, 57)
+		receiver.waitForEvents(t, "raised 58", "cleared 60", "raised 57")
+		f.writePoints(t, input, []int64{now + 1, now + 2}, 56, 60)
+		f.waitForValues(t, "alarms/"+name, 1, 0, 1, 0, 1)
+		f.waitForValues(t, output, 60, 58, 60, 60, 56, 60, 57)
 	}
-	f.writePoints(t, input, []int64{time.Now().UnixNano()}, 57)
-	f.waitForValues(t, "derived", append(expectedValues, 57)...)
-	f.waitForValues(t, "alarms/low", 1, 0, 1, 0, 1)
 }
 
 // Neither an undone deletion nor a recorded one of all points keeps a derived stream from following its input.
