@@ -14,6 +14,19 @@
 
 One read suffices because the node delays `GetPins` while it reads. A collector that has asked earlier has an earlier state, and what that does not reach, no later root does.
 
+**Measured** on 3 CPUs of a busy shared host, which ran all servers, without writes during the join.
+
+| Case | 0.5.0 | Now |
+| --- | --- | --- |
+| A new cluster with 65,536 ranges, 3 nodes and two directories: from the first journal to `synchronized`, three alternating runs | 94.4, 92.6, 92.8 s | 0.7, 0.8, 0.8 s |
+| A directory returns after 131,072 streams in 65,536 ranges have received one point each, with one node. One run | Not measured: the run exceeded its time | 21 s |
+| `BenchmarkStoreJoin -join-ranges 4096 -join-points 8000 -join-copy-rate 20MiB`: MinIO returns, and lacks 220 MiB. One run each | 21.0 s, 10.5 MiB/s | 19.7 s, 11.2 MiB/s |
+
+The third case gains nothing, because a listing of 4,096 ranges is cheap, and the rate leaves the other nodes idle. With 65,536 ranges, that benchmark did not get through its writes on 3 CPUs.
+
+**What stands in the way.** A changed range costs at least two reads, for its catalog in each store: the third case had 2.2 requests for each range. A batch walks before it copies, and the rate does not accumulate meanwhile.
+So the second case suggests that a join of 65,536 changed ranges reaches half of 200 MiB/s only from about 4 GB on. The gain of the other nodes needs separate machines, and was not measured.
+
 **The exclusion of a lost store** took 4.8 s on separate machines. It waited 3 s for voters that were lost with the site, and then each node with a blocked flush listed the whole config store.
-Both are gone. In `TestScenarioSiteIsLostWithItsStore`, it takes 3.3 to 3.6 s: the time until the next request, 1 s until that is suspected, and 2.25 s for the tests.
+Both are gone, which `TestExclusionWaitsForNoSealedVoterAndListsNoRange` requires. In `TestScenarioSiteIsLostWithItsStore`, it takes 3.3 to 3.6 s: the time until the next request, 1 s until that is suspected, and 2.25 s for the tests.
 A shorter test for a site without open journals was rejected. It would gain 1 s, and would keep excluding a distant store whose nodes are stopped.

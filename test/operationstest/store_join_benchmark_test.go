@@ -31,7 +31,8 @@ var (
 	joinTimeout    = flag.Duration("join-timeout", 10*time.Minute, "the time after which it gives up a join")
 )
 
-// BenchmarkStoreJoin measures the join of the second store of a new cluster, and its return after an absence. Run it with -benchtime 1x.
+// BenchmarkStoreJoin measures how long the second store of a new cluster still joins once that is ready, and its return after an absence.
+// Run it with -benchtime 1x.
 func BenchmarkStoreJoin(b *testing.B) {
 	stores := []*siteStore{startSiteStore(b, s3test.StartMinIO(b)), startSiteStore(b, s3test.StartMinIO(b))}
 	c := clustertest.Start(b, localcluster.Config{

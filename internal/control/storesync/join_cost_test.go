@@ -99,7 +99,7 @@ func TestJoinOfChangedRangesListsTheConfigStoreOnceForEachOfFewBatches(t *testin
 type fakeWorkers struct {
 	peer.Network
 	service *Service
-	// fault precedes each share.
+	// fault precedes each share and each vote.
 	fault                func(context.Context) error
 	walkCount, copyCount atomic.Int64
 }
@@ -112,6 +112,11 @@ type fakeWorker struct {
 func (w *fakeWorkers) Node(string) peer.Node { return fakeWorker{workers: w} }
 
 func (w fakeWorker) CheckStore(ctx context.Context, request *pb.CheckStoreRequest) (*pb.CheckStoreResponse, error) {
+	if request.Store != "" && request.Probe == 0 {
+		if err := w.workers.fault(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return w.workers.service.CheckStore(ctx, request)
 }
 
@@ -144,15 +149,32 @@ func (f *fixture) addWorkers(workerCount int, fault func(context.Context) error)
 
 func injectNoFault(context.Context) error { return nil }
 
+func injectSilence(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestExclusionWaitsForNoSealedVoterAndListsNoRange(t *testing.T) {
+	const sealDelay = time.Second
+	runInBubble(t, func(t *testing.T) {
+		f := newEmptyFixture(t, createMemoryVolume, 1)
+		f.addWorkers(voterCount, injectSilence)
+		f.target.setVolume(refusingStore{f.target.getVolume(), func(string) bool { return true }})
+		time.AfterFunc(sealDelay, func() { f.changeState(func(state *cluster.State) { clear(state.Journals) }) })
+		startTime := time.Now()
+		f.excludeIfFailing(t.Context(), f.getStore("target"))
+		require.Equal(t, cluster.StoreAbsent, f.getStore("target").State)
+		require.Less(t, time.Since(startTime), sealDelay+comparisonDelay)
+		require.Zero(t, f.stateReadCount.Load())
+	})
+}
+
 func TestJoinUsesTheOtherNodesAndNeedsNone(t *testing.T) {
 	const workerCount, rangeCount = 16, 64
 	for name, fault := range map[string]func(context.Context) error{
 		"healthy":  injectNoFault,
 		"refusing": func(context.Context) error { return errRefused },
-		"silent": func(ctx context.Context) error {
-			<-ctx.Done()
-			return ctx.Err()
-		},
+		"silent":   injectSilence,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {

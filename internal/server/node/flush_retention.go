@@ -107,13 +107,18 @@ type flushedJournal struct {
 	inc *incarnation
 }
 
-// GetUsage omits the retained flushes, which no further flush could free. It assumes that the group's other nodes have as many unflushed bytes as this one.
+// GetUsage omits the retained flushes, which no further flush could free.
 func (j flushedJournal) GetUsage() *pb.JournalUsage {
 	usage := j.Writer.GetUsage()
 	if usage == nil || !j.inc.configStore.Snapshot().Stores.RetainsFlushes {
 		return usage
 	}
-	unflushedBytes := min(usage.UsedBytes, j.inc.flusher.GetUnflushedBytes()*max(usage.WriterCount, 1))
+	return estimateUnflushedUsage(usage, j.inc.flusher.GetUnflushedBytes())
+}
+
+// estimateUnflushedUsage assumes that each node of the group has ownBytes that are not flushed.
+func estimateUnflushedUsage(usage *pb.JournalUsage, ownBytes int64) *pb.JournalUsage {
+	unflushedBytes := min(usage.UsedBytes, ownBytes*max(usage.WriterCount, 1))
 	return &pb.JournalUsage{
 		UsedBytes: unflushedBytes, QuotaBytes: usage.QuotaBytes, WriterCount: usage.WriterCount, FreeMemoryBytes: usage.FreeMemoryBytes,
 		DirectoryPercent: min(usage.DirectoryPercent, 100*unflushedBytes/protocol.MaxLoggedBytes),

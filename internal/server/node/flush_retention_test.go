@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 )
 
 func TestFlushRetentionLastsWhileTheJournalHasSpace(t *testing.T) {
@@ -42,5 +44,13 @@ func TestGrowthMeterOmitsTheChangeToAnotherReplica(t *testing.T) {
 		if expected := 10 * float64(releaseTime/retentionCheckInterval); index >= 20 {
 			require.InEpsilon(t, expected, actual, 0.1)
 		}
+	}
+}
+
+func TestRetainedFlushesCauseNoFlush(t *testing.T) {
+	usage := &pb.JournalUsage{UsedBytes: 11 << 30, QuotaBytes: 14 << 30, WriterCount: 32, DirectoryPercent: 80}
+	for ownBytes, expected := range map[int64]bool{16 << 20: false, 100 << 20: true} {
+		pressure := protocol.GetPressure(estimateUnflushedUsage(usage, ownBytes), ownBytes)
+		require.Equal(t, expected, pressure.IsFlushDue(admission.FlushWatermark, 0), "ownBytes=%d", ownBytes)
 	}
 }
