@@ -23,14 +23,14 @@ import (
 
 const (
 	// A batch is the changed ranges whose roots are pinned at a time. Each one reads the whole state, and ends with its slowest copy.
-	// So its size follows batchDuration, which also bounds the names that it holds.
+	// So it grows until it takes batchDuration, which bounds the names that it holds. That must be far more than one walk takes in busy stores.
 	minRangesPerBatch = 32
 	maxRangesPerBatch = 16384
 	maxBatchGrowth    = 8
-	batchDuration     = 10 * time.Second
+	batchDuration     = 5 * time.Minute
 	rangesPerWalk     = 32
 	// maxConcurrentWalks bounds the requests in the stores. A walk has one for each of its ranges.
-	maxConcurrentWalks   = 16
+	maxConcurrentWalks   = 64
 	progressInterval     = 2 * time.Second
 	snapshotPollInterval = 500 * time.Millisecond
 )
@@ -170,7 +170,7 @@ func (c *copier) copyInBatches(getRoots func() [][]byte, bases [][]byte, start i
 			return err
 		}
 		elapsed := max(c.Scheduler.Since(startTime).Abs(), batchDuration/maxBatchGrowth)
-		start, size = batch.end, min(max(int(time.Duration(size)*batchDuration/elapsed), minRangesPerBatch), maxRangesPerBatch)
+		start, size = batch.end, min(max(int(float64(size)*batchDuration.Seconds()/elapsed.Seconds()), minRangesPerBatch), maxRangesPerBatch)
 	}
 }
 

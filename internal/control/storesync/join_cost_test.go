@@ -95,6 +95,23 @@ func TestJoinOfChangedRangesListsTheConfigStoreOnceForEachOfFewBatches(t *testin
 	})
 }
 
+// A walk that takes 10 s must not keep the batches so small that most nodes are idle.
+func TestJoinWithSlowWalksStillGrowsItsBatches(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const walkDuration = 10 * time.Second
+		f := newEmptyFixture(t, createMemoryVolume, 2048)
+		f.addWorkers(32, func(ctx context.Context) error {
+			task.System.Sleep(ctx, walkDuration)
+			return nil
+		})
+		f.excludeTarget()
+		f.flushTogether(2048, 3)
+		startTime := time.Now()
+		f.measureJoin()
+		require.Less(t, time.Since(startTime), 7*walkDuration)
+	})
+}
+
 // fakeWorkers is the other nodes of a fixture, which share its stores.
 type fakeWorkers struct {
 	peer.Network
