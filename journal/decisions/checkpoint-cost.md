@@ -13,6 +13,37 @@ After a restart, every node listed the state and read the head twice, and 136 of
 | Each missing object listed the state | It reads the key of the node's journal |
 | Concurrent listings, and their hedges, shared a slow link until all timed out | Callers share a listing, and the hedge delay follows its duration |
 
+## Measured
+
+Eight nodes with 65,536 ranges flushed 60,000 streams every 10 s, on four cores. Each figure is one of two alternating runs, and all were read back. The second column has the other changes since that release too.
+
+| | Release 0.5.0 | With the changes |
+| --- | --- | --- |
+| Checkpoints of 5.6 MB in 30 s | 26; 24 | 6; 6 |
+| From a release until its space is free, s | 2.2; 1.7 | 3.7; 4.3 |
+
+256 nodes with 65,536 ranges and 0.8 M points/s ran once with each on one host of 32 cores, which they saturated. Neither run was read back.
+
+| | Release 0.5.0 | With the changes |
+| --- | --- | --- |
+| From the start of a new cluster to that of the load, s | 122 | 23 |
+| Failed checks of the store at a start | 128 | At most 24 |
+| Seals of nodes that ran | 137 | 29 |
+| Cores of the three coordinators; of the nodes | 2.1; 15.6 | 1.5; 12.5 |
+| Longest write after a kill and a start of all servers, s | Over 57 | Over 49 |
+
+The last row did not improve enough to tell. The nodes' heartbeats and the load took 20 of the 32 cores, and the nodes were ready only 16 s after their start, so that host does not show the cause on separate machines.
+
+The profiles of these runs showed three further costs that grow with the ranges:
+
+| Cost | Share | Change |
+| --- | --- | --- |
+| Each successor counted the unready ranges every 40 ms, with a map lookup for each | 25% of the samples of 8 nodes | The count ends at its limit, and caches the owners. Its gain was not measured |
+| Each call built the RPC clients of its server, and a replay makes one for each range | 10 to 16% of a replaying node | They are kept for each address. Not measured either |
+| After a start of all nodes, replays that had not yet committed were moved as slow | Handoffs began 19 s after the start of 16 nodes | While most ranges are pending, the cause counts as common |
+
+What still grows: each published revision copies the table of ranges on every server, the leader scans it several times in each round (7% of a core), and every replica stores all of it before it frees a segment.
+
 ## Differences were not built
 
 A link could hold only the ranges that differ from a base. With a flush of 23 KB and a base of 6 MB, a new base every 23 links is best, and a link then costs 520 KB on average: 11 times less. This is calculated.

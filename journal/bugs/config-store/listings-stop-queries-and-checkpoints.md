@@ -11,4 +11,6 @@
 
 **Tests.** `TestMissingObjectReadsEachHeldJournalOnce`, `reads_test.go` in `internal/control/configstore`, and `TestStartOfALargeClusterReadsRangesOnlyIfTheVersionsDisagree`.
 
+With the fix, the first case had 8,908 replies and no seal, and in the second the flush was freed after 26 s (one run each).
+
 **Cost.** After slow listings, the next one leaves a silent member only after up to 16 s instead of 1 s.
