@@ -45,5 +45,36 @@ So the backoff does seal fewer hosts once it has risen, by waiting for seconds. 
 
 ## The cost of the detector
 
-An observation of 256 nodes and 24 replicas took 0.86 ms in `BenchmarkObserve`, and 2,400 urgent reports a second each asked for one. It takes 0.54 ms without the lookups of sites for each entry (one run each), and there are at most 100 a second.
+An observation of 256 nodes and 24 replicas took 0.86 ms in `BenchmarkObserve`, and 2,400 urgent reports a second each asked for one. It takes 0.54 ms without the lookups of sites for each entry (one run each), and there are at most 67 a second.
 Urgent reports are limited to a quarter at 64 nodes in a group, after a burst. That can add 30 ms to a detection while lags persist.
+
+## Calm hosts
+
+Three alternating runs of 8 s each, on an otherwise idle host of 32 cores. All were read back, and sealed no healthy node. The later build has all other changes since the release too.
+
+| Worst write stall, ms | Release 0.5.0 | With E |
+| --- | --- | --- |
+| `fleet-crash` | 55; 37; 50 | 38; 42; 35 |
+| `fleet-pause` | 166; 160; 161 | **179; 167; 172** |
+| Its seal, after | 140; 140; 128 | 142; 144; 146 |
+
+Each observation then delayed the next by 2.6 ms, so the report that completed a quorum usually waited. A burst of observations is now free. That was not measured again on this workload.
+
+## Separate machines
+
+One run of `grid-sites` with E, 64 nodes and 10 minutes, on machines that lost 10 to 65% of their CPU time. The times are from the logs.
+
+| Event | Result |
+| --- | --- |
+| The lost site: decision to seal its 29 owners | 164 to 218 ms, against 2,040 ms in the earlier run |
+| Their seals end, on three of four coordinators | 207 to 570 ms |
+| The first plan is made; its commit returns | 337 ms; about 1,000 ms |
+| The last plan is made | 1,165 ms |
+| The last resent write is acknowledged | 3,050 ms |
+| Live nodes sealed under the load | About 20, against 67 |
+
+- The first commit waited for etcd's election, and needed all four remaining members. One of those lost 70% of its CPU time, and its own seals ended 400 ms late. That it delayed the election is inferred.
+- Four slow seals were marked meanwhile and repeated, which cost a third commit of 160 ms.
+- The last 1.7 s follow the plans. The surviving nodes logged 398 abandoned TLS handshakes in those seconds, and forwarded for about 75 clients each. This was not examined further.
+- Seals no longer explain most stalls without a fault: seven intervals of 5 s had stalls of 1.1 to 1.9 s without any. The worst, 2.5 s, included the seal of a host whose round trip had already reached 830 ms without a silence. Such lags are not recorded as pauses.
+- The detector used 0.11 of a coordinator's 0.4 to 0.6 cores, with an observation every 2.6 ms. That interval is now 6.5 ms.

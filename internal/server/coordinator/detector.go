@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/failure"
@@ -19,9 +21,11 @@ import (
 const (
 	reportTimeout = 5 * protocol.HeartbeatInterval
 	rewatchDelay  = 50 * time.Millisecond
-	// An observation takes time in proportion to the nodes, so reports within observationIntervalPerNode for each share one.
-	observationIntervalPerNode = 40 * time.Microsecond
-	maxObservationInterval     = 25 * time.Millisecond
+	// An observation takes time in proportion to the nodes. After observationBurst of them, which cover the
+	// detection of a fault in a calm cluster, the reports within observationIntervalPerNode for each node share one.
+	observationBurst           = 64
+	observationIntervalPerNode = 100 * time.Microsecond
+	maxObservationInterval     = 15 * time.Millisecond
 )
 
 // detector passes the reports of all replicas to a failure.Detector, and begins the seals that this decides.
@@ -56,19 +60,25 @@ func newDetector(scheduler task.Scheduler, network peer.Network, store configSto
 func (d *detector) run(ctx context.Context) {
 	d.scheduler.Go(func() { d.watchReplicas(ctx) })
 	d.scheduler.Go(func() { d.commitProbe.run(ctx) })
+	limiter := rate.NewLimiter(rate.Every(maxObservationInterval), observationBurst)
 	for d.scheduler.Wait(ctx, d.hasReport) {
 		task.TryReceive(d.hasFailure)
 		d.sealFailed(ctx, nil)
-		d.delayNextObservation(ctx)
+		d.delayNextObservation(ctx, limiter)
 	}
 }
 
 // delayNextObservation returns at once for a failure, so that it never delays the takeover from a node that has exited.
-func (d *detector) delayNextObservation(ctx context.Context) {
-	interval := observationIntervalPerNode * time.Duration(len(d.store.Snapshot().Journals))
-	ctx, cancel := d.scheduler.WithTimeout(ctx, min(interval, maxObservationInterval))
+func (d *detector) delayNextObservation(ctx context.Context, limiter *rate.Limiter) {
+	now, interval := d.scheduler.Now(), min(observationIntervalPerNode*time.Duration(len(d.store.Snapshot().Journals)+1), maxObservationInterval)
+	limiter.SetLimitAt(now, rate.Every(interval))
+	if limiter.AllowN(now, 1) {
+		return
+	}
+	ctx, cancel := d.scheduler.WithTimeout(ctx, interval)
 	defer cancel()
 	d.scheduler.Wait(ctx, d.hasFailure)
+	limiter.AllowN(d.scheduler.Now(), 1) // A reservation would instead grow with each failure that ends the wait.
 }
 
 // sealFailed begins the seals that are due. reported has the reason for each suspect of the caller.
