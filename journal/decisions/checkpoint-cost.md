@@ -56,3 +56,17 @@ A checkpoint therefore still grows with the ranges. Its rate no longer grows wit
 - The journal frees a flush up to 2 s later with 16,384 ranges, and up to 10 s later with 65,536. Nothing changes up to 4,096.
 - A starting node of a large cluster no longer checks the roots that follow the head. A copy of the store that lacks only those is refused by the confirmation instead, before any write to it.
 - No checksum covers the beginning of a checkpoint. It can only confirm what etcd shows. The confirmation and every new link still read the whole head.
+
+## A start of all servers on separate machines
+
+One run of 256 nodes and 65,536 ranges, with all changes above, stalled for 48 s, of which the servers were down for 12. Release 0.5.0 had stalled for 46 to 68 s, with 5 s of downtime. The times are from the logs, in seconds after the start.
+
+| Step | First | Half | Last |
+| --- | --- | --- | --- |
+| Nodes are ready; none failed the check of its store | 6 | 7 | 9 |
+| Replicas are ready | 6 | 7 | 24 |
+| The former journals are sealed | 9 | About 17 | About 31 |
+| Handoffs begin | 94 | | |
+
+Every replica abstains after its restart, so a seal needs all six of its group, and waits for the slowest. No node can confirm the object store, and so flush, until the oldest open journal is that of a running node and all others answer.
+The backlog filled the journal 35 s after the start. So the control plane's listings are no longer in the way; the slowest replica's start and the confirmation are. 87 running nodes were still sealed in the first 70 s.

@@ -78,3 +78,7 @@ One run of `grid-sites` with E, 64 nodes and 10 minutes, on machines that lost 1
 - The last 1.7 s follow the plans. The surviving nodes logged 398 abandoned TLS handshakes in those seconds, and forwarded for about 75 clients each. This was not examined further.
 - Seals no longer explain most stalls without a fault: seven intervals of 5 s had stalls of 1.1 to 1.9 s without any. The worst, 2.5 s, included the seal of a host whose round trip had already reached 830 ms without a silence. Such lags are not recorded as pauses.
 - The detector used 0.11 of a coordinator's 0.4 to 0.6 cores, with an observation every 2.6 ms. That interval is now 6.5 ms.
+
+A run of 256 nodes on the same machines, with eight on each host, sealed about 27 live nodes a minute. Most were on the same six hosts of 32, too few for a shared pause, whose silences reached 250 to 590 ms. Their own limit was 280 ms.
+The intervals with such a seal had stalls of 1.6 to 3.9 s, against 0.4 to 0.7 s in most others, so a takeover there costs far more than the estimate. Each node beyond 64 now adds 2 ms to that limit. **Its effect was not measured.**
+One coordinator also sealed 22 nodes by itself, 9 s after its own start. A coordinator that starts knows no pauses, and any one suffices for a seal.

@@ -21,6 +21,9 @@ const (
 	// cost in proportion, by up to maxCostFactor. journal/decisions/scale.md has the measurements.
 	baseCostBytesPerSecond = 2 << 20
 	maxCostFactor          = 4
+	// Every server and client applies a takeover, so each node beyond baseCostNodeCount adds costPerNode.
+	baseCostNodeCount = 64
+	costPerNode       = 2 * time.Millisecond
 	// A host that joins the takeover of another adds only about this part of takeoverCost.
 	sharedTakeoverCost = 0.25
 	// A busy host delays its messages, but was not observed to stop them for maxSilence beyond the typical lag.
@@ -110,8 +113,9 @@ func (g *group) getTypicalLags(lags typicalLags, references []*node) (peaks, pre
 func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.Duration) {
 	// The rate of a slow node is below its load, so each takeover costs at least that of the median node.
 	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
+	addedCost := cost - takeoverCost + time.Duration(max(len(d.nodes)-baseCostNodeCount, 0))*costPerNode
 	for _, n := range g.nodes {
-		n.pauseAllowance = n.host.computePauseAllowance(d.sharedPause, cost-takeoverCost+n.distances.timing.GetHandoffTime())
+		n.pauseAllowance = n.host.computePauseAllowance(d.sharedPause, addedCost+n.distances.timing.GetHandoffTime())
 	}
 	g.findSilentDomains()
 	references := g.listReferenceNodes()

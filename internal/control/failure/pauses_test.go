@@ -82,16 +82,24 @@ func TestUsualPausesExcludeNoHost(t *testing.T) {
 }
 
 func TestPausesOfOneHostAreToleratedOnlyWhileATakeoverCostsMore(t *testing.T) {
-	for bytesPerSecond, expected := range map[int64]journalIDs{400 << 10: {1, 2}, 6 << 20: nil} {
-		f := newTestFleet(16)
+	for name, test := range map[string]struct {
+		nodeCount      int
+		bytesPerSecond int64
+		expected       journalIDs
+	}{
+		"a light load": {16, 400 << 10, journalIDs{1, 2}},
+		"a heavy load": {16, 6 << 20, nil},
+		"many nodes":   {192, 400 << 10, nil},
+	} {
+		f := newTestFleet(test.nodeCount)
 		var sealed journalIDs
 		for _, duration := range []time.Duration{110 * ms, 200 * ms, 350 * ms} {
 			sealed, _ = f.observeFor(4*time.Second, func(lag *pb.WriterLag, member int, elapsed time.Duration) {
-				lag.BytesPerSecond = bytesPerSecond
+				lag.BytesPerSecond = test.bytesPerSecond
 				pauseHosts(1, 2, duration)(lag, member, elapsed)
 			})
 		}
-		require.Equal(t, expected, sealed, "bytesPerSecond=%d", bytesPerSecond)
+		require.Equal(t, test.expected, sealed, name)
 	}
 }
 
