@@ -1,7 +1,7 @@
 # A flush to an old copy of a store was lost
 
 - **Found by:** a model, while it fixed [flushes to empty volumes](flush-to-several-missing-volumes.md).
-- **Symptom:** in a unit test, a store ran on an old copy of its volume and confirmed an upload. When the right volume returns, it lacks that object, and the next checkpoint releases the records.
+- **Symptom:** the only store ran for 25 s on a copy of its volume that was 25 s old. After the right volume had returned, 16 of 16 streams failed with `data_loss`, also after a restore. With the fix, none did.
 - **Cause:** the check before a commit read only objects that an old copy has too.
 - **Fix:** it also reads the checkpointed revision from etcd, and requires a head of that revision in each synchronized store.
 - **Remains:** a copy that has the last checkpoint passes, because it has the cluster's whole history.
