@@ -53,7 +53,18 @@ The candidates also had the other changes since the release.
 
 The last four rows, and the first three runs of `fleet-backfill`, had the fixed allowance of 400 ms and the default socket buffers.
 
-| Time to catch up in `paused-group`, each change added to the last | s |
+On a quiet host, with 4 to 12 cores for each workload, in alternation. Only the runs of this design were read back, all without an error.
+
+| Workload | Limit | Release 0.5.0 | This design |
+| --- | --- | --- | --- |
+| `paused-group`: time to catch up, s | 1.4 with 4 MiB in each commit | 2.50; 2.58; 2.63 | 1.84; 1.76; 1.60 |
+| `distant-commits`: stall, ms | 50 | 5,933; 5,569; 5,633 | 156; 176; 155 |
+| The same, this design with `cubic` | 50 | | 981; 132; 65 |
+| `uneven-commits`, this design with `cubic`: stall, ms | 70 | 9,038; 8,597; 8,360 | 110; 99; 145 |
+
+The 981 ms began 1.5 s before the fault. That stall and the 132 ms were not traced.
+
+| Time to catch up in `paused-group` on 5 cores, each change added to the last | s |
 | --- | --- |
 | The parent commit | 3.5 |
 | The standing queue, the path delay and the live allowance | 2.7 |
