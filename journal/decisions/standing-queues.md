@@ -45,12 +45,13 @@ The candidates also had the other changes since the release.
 | `uneven-commits` *: stall, ms | 7,880; 6,197; 7,878 | 300; 298; 407 |
 | `fleet-backfill --scale 0.125 --duration 20s` *: stall, ms | 103; 107; 84 | 81; 127; 89; 94; 116 |
 | Its backfill, M points/s | 13.4 to 14.9 | 10.3 to 13.4. The parent commit had 11.7 and 12.6, and like this one twice the exports |
-| `saturation --scale 0.125 --duration 20s` *: stall, ms | 501; 806 | 868; 831. The parent commit: 772; 610 |
+| `saturation --scale 0.125 --duration 20s` *: stall, ms | 501; 806; 720; 675; 517 | 868; 831; 770; 759; 688. The parent commit: 772; 610; 701; 847; 535 |
 | `overload` on 16 nodes and 8 cores of a quiet host, with a disk *: stall, s | 23.1; 18.4; 18.2 | 12.3; 12.3; 9.7 |
 | Its longest time of a write in a node, ms | 1,276; 1,523; 895 | 1,116; 858; 1,276 |
 | Its final flush, s | 2.5; 1.1; 1.1 | 5.3; 4.4; 4.6 |
 | `peer` for 12 s on 8 other cores of that host *: M points/s | 43; 55; 62 | 61; 65; 70 |
 
+The median of `saturation` is 14% above that of the release, with overlapping ranges and no established cause.
 The last four rows, and the first three runs of `fleet-backfill`, had the fixed allowance of 400 ms and the default socket buffers.
 
 On a quiet host, with 4 to 12 cores for each workload, in alternation. Only the runs of this design were read back, all without an error.
