@@ -30,7 +30,7 @@ With C and E, 0 to 2 hosts were sealed in the first 5 s of the pauses, and none 
 ### The margin
 
 D did worse than release 0.5.0 on real processes. Six hosts of two nodes received SIGSTOP and SIGCONT with the same distribution for 16 s, and one was then stopped. In three alternating runs, D sealed 2, 6 and 8 live nodes and stalled for 541 to 853 ms at the stop.
-The release sealed 2 each time, and stalled for 452 to 462 ms: its first step of 300 ms happens to cover pauses of 400 ms, and six hosts showed no saturation.
+The release sealed 2 each time, and stalled for 452 to 462 ms: its first step of 300 ms happens to cover pauses of 400 ms.
 
 The detector alone then received synthetic reports of such pauses, for 40 s and 8 seeds. Each cell has the mean seals of hosts after the first second, and the median time to detect the loss of a host with pauses. The first second had 1.1 to 1.8 seals in every case.
 
@@ -42,6 +42,9 @@ The detector alone then received synthetic reports of such pauses, for 40 s and 
 | 16; 2 s | 0; 3.10 s | 1.6; 0.75 s | 1.6; 0.61 s |
 
 So the backoff does seal fewer hosts once it has risen, by waiting for seconds. E seals a host whose pause exceeds about 600 ms, which is what a takeover under load costs.
+
+E then ran against the release on 16 hosts of one node, in three alternating runs that were read back. The stop of a pausing host stalled writes for 640, 626 and 635 ms, against 451, 456 and 1,485 ms.
+It sealed 1, 2 and 1 live nodes, against 2 each time. So E lowers the worst case, and is slower whenever the backoff happens to be at its first step. A script outside the project sent those signals.
 
 ## The cost of the detector
 
