@@ -70,13 +70,16 @@ func TestRulesKeepTheirResultsWhenARepairDropsAnInput(t *testing.T) {
 		}
 		derived.waitForLog(t, "a derived stream keeps its old points")
 
-		t.Log("a late event, whose revision follows any that the repair has caused")
+		t.Log("two late events, the second of whose revisions follows any that the repair has caused")
 		now = time.Now().UnixNano()
-		f.writePoints(t, input, []int64{now, now + 3}, 60, 57)
+		f.writePoints(t, input, []int64{now, now + 5}, 60, 57)
 		receiver.waitForEvents(t, "raised 58", "cleared 60", "raised 57")
 		f.writePoints(t, input, []int64{now + 1, now + 2}, 56, 60)
 		f.waitForValues(t, "alarms/"+name, 1, 0, 1, 0, 1)
-		f.waitForValues(t, output, 60, 58, 60, 60, 56, 60, 57)
+		f.writePoints(t, input, []int64{now + 3, now + 4}, 55, 60)
+		f.waitForValues(t, "alarms/"+name, 1, 0, 1, 0, 1, 0, 1)
+		require.False(t, receiver.isWithdrawn(receiver.listEvents()[0]))
+		f.waitForValues(t, output, 60, 58, 60, 60, 56, 60, 55, 60, 57)
 	}
 }
 
