@@ -672,8 +672,10 @@ type JournalUsage struct {
 	// The pressure on the directory, from 0 to 100. Nodes flush from 50 on.
 	// It is at least the part that those records fill of 4 GiB.
 	DirectoryPercent int64 `protobuf:"varint,5,opt,name=directory_percent,json=directoryPercent,proto3" json:"directory_percent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The limits in free_memory_bytes that a release relieves too: those of the log and of the directory. Release 0.5.0 omits it.
+	FreeDirectoryBytes int64 `protobuf:"varint,6,opt,name=free_directory_bytes,json=freeDirectoryBytes,proto3" json:"free_directory_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JournalUsage) Reset() {
@@ -737,6 +739,13 @@ func (x *JournalUsage) GetFreeMemoryBytes() int64 {
 func (x *JournalUsage) GetDirectoryPercent() int64 {
 	if x != nil {
 		return x.DirectoryPercent
+	}
+	return 0
+}
+
+func (x *JournalUsage) GetFreeDirectoryBytes() int64 {
+	if x != nil {
+		return x.FreeDirectoryBytes
 	}
 	return 0
 }
@@ -2397,7 +2406,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	" \x01(\x03R\x15typicalBytesPerSecond\x12.\n" +
 	"\x13active_writer_count\x18\v \x01(\x03R\x11activeWriterCount\x12\x1f\n" +
 	"\vstart_token\x18\x0f \x01(\x06R\n" +
-	"startToken\"\xca\x01\n" +
+	"startToken\"\xfc\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12\x1f\n" +
@@ -2405,7 +2414,8 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"quotaBytes\x12!\n" +
 	"\fwriter_count\x18\x03 \x01(\x03R\vwriterCount\x12*\n" +
 	"\x11free_memory_bytes\x18\x04 \x01(\x03R\x0ffreeMemoryBytes\x12+\n" +
-	"\x11directory_percent\x18\x05 \x01(\x03R\x10directoryPercent\"0\n" +
+	"\x11directory_percent\x18\x05 \x01(\x03R\x10directoryPercent\x120\n" +
+	"\x14free_directory_bytes\x18\x06 \x01(\x03R\x12freeDirectoryBytes\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9b\x02\n" +

@@ -634,6 +634,11 @@ func (m *JournalUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreeDirectoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreeDirectoryBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.DirectoryPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryPercent))
 		i--
@@ -1417,6 +1422,9 @@ func (m *JournalUsage) SizeVT() (n int) {
 	}
 	if m.DirectoryPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryPercent))
+	}
+	if m.FreeDirectoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreeDirectoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n

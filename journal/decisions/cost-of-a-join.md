@@ -10,7 +10,7 @@
 | Pin all roots at once, with the former rule that two reads must agree | Not built. It never converges if flushes are as frequent as reads, and it holds all garbage and all names for the whole join |
 | Each owner copies its own ranges | Not built. After the loss of a site, the ranges of one object have many owners, which would all copy it. The progress would also need a record for each owner |
 | Merge the reads of adjacent catalogs | Not built. After handoffs, the ranges that are adjacent in the source are not in the returning store |
-| Batches of about 10 s of only the changed ranges, with one read each. The other nodes walk and copy, and the oldest one merges the names and keeps the rate | Chosen. The other nodes have no state and handle no damage, so the proof of a join is unchanged, and a node of 0.5.0 only costs speed |
+| Growing batches of only the changed ranges, with one read each. The other nodes walk and copy, and the oldest one merges the names and keeps the rate | Chosen. The other nodes have no state and handle no damage, so the proof of a join is unchanged, and a node of 0.5.0 only costs speed |
 
 One read suffices because the node delays `GetPins` while it reads. A collector that has asked earlier has an earlier state, and what that does not reach, no later root does.
 
@@ -24,8 +24,12 @@ One read suffices because the node delays `GetPins` while it reads. A collector 
 
 The third case gains nothing, because a listing of 4,096 ranges is cheap, and the rate leaves the other nodes idle. With 65,536 ranges, that benchmark did not get through its writes on 3 CPUs.
 
+**A wrong guess.** The first version sized a batch for 10 s, with 16 walks at once. On 92 machines at full load, with 16,384 ranges, a returning store then joined at about 40 ranges a second, and at 28 MB/s.
+A batch took those 10 s even when it copied almost nothing, so it stayed at about 400 ranges, which are one round of walks. Batches now grow up to 5 minutes, and 64 walks run at once.
+`TestJoinWithSlowWalksStillGrowsItsBatches` has that case. The figures above are from before this change.
+
 **What stands in the way.** A changed range costs at least two reads, for its catalog in each store: the third case had 2.2 requests for each range. A batch walks before it copies, and the rate does not accumulate meanwhile.
-So the second case suggests that a join of 65,536 changed ranges reaches half of 200 MiB/s only from about 4 GB on. The gain of the other nodes needs separate machines, and was not measured.
+So the second case suggests that a join of 65,536 changed ranges reaches half of 200 MiB/s only from about 4 GB on.
 
 **The exclusion of a lost store** took 4.8 s on separate machines. It waited 3 s for voters that were lost with the site, and then each node with a blocked flush listed the whole config store.
 Both are gone, which `TestExclusionWaitsForNoSealedVoterAndListsNoRange` requires. In `TestScenarioSiteIsLostWithItsStore`, it takes 3.3 to 3.6 s: the time until the next request, 1 s until that is suspected, and 2.25 s for the tests.

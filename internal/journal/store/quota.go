@@ -155,10 +155,11 @@ func (s *Store) hasExcessOutlines() bool { return s.outlineBytes > s.config.Segm
 
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
-	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, protocol.MaxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
+	directoryBytes := min(protocol.MaxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
+	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, directoryBytes)
 	if s.hasExcessOutlines() {
 		freeBytes = min(freeBytes, s.config.SegmentMemoryLimitBytes-s.outlineBytes)
 	}
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
-		FreeMemoryBytes: freeBytes, DirectoryPercent: int64(100 * s.getDirectoryUtilization())}
+		FreeMemoryBytes: freeBytes, FreeDirectoryBytes: directoryBytes, DirectoryPercent: int64(100 * s.getDirectoryUtilization())}
 }

@@ -21,9 +21,9 @@ const (
 	// It leaves at least minRetentionMargin for a burst, and lasts at least to minRetentionUtilization.
 	minRetentionMargin      = 0.075
 	minRetentionUtilization = 1.0 / 3
-	// maxDirectoryUtilization is just below the pb.JournalUsage.DirectoryPercent at which writes wait for a replica's rewrites.
-	maxDirectoryUtilization = 0.975
-	retentionCheckInterval  = 50 * time.Millisecond
+	// Writes wait for a replica's rewrites once its directory has less than half of this part of the quota left.
+	minDirectoryShare      = 1.0 / 32
+	retentionCheckInterval = 50 * time.Millisecond
 )
 
 // limitFlushRetention ends cluster.StoreList.RetainsFlushes whenever that could hold up the journal of inc, until inc ends. The flags of its node name storeCount stores.
@@ -78,16 +78,13 @@ func (m *growthMeter) addSample(usage *pb.JournalUsage) (growthBytes int64) {
 
 // findNeedForRelease returns the empty string if nothing waits for flushed records to be freed. usage may be nil.
 func findNeedForRelease(state *cluster.State, journal *cluster.Journal, usage *pb.JournalUsage, growthBytes int64, hasFillingMember bool) string {
-	isNear := func(utilization, limit float64, capacityBytes int64) bool {
-		margin := admission.Space{UsedBytes: growthBytes, LimitBytes: capacityBytes}.GetUtilization()
-		return usage != nil && utilization >= max(limit-max(margin, minRetentionMargin), minRetentionUtilization)
-	}
 	quota := admission.Space{UsedBytes: usage.GetUsedBytes(), LimitBytes: usage.GetQuotaBytes()}
+	margin := max(admission.Space{UsedBytes: growthBytes, LimitBytes: quota.LimitBytes}.GetUtilization(), minRetentionMargin)
 	switch {
-	case isNear(quota.GetUtilization(), admission.RefusalWatermark, quota.LimitBytes):
+	case usage != nil && quota.GetUtilization() >= max(admission.RefusalWatermark-margin, minRetentionUtilization):
 		return fmt.Sprintf("journal group %q uses %d of %d bytes", journal.Group, quota.UsedBytes, quota.LimitBytes)
-	case isNear(float64(usage.GetDirectoryPercent())/100, maxDirectoryUtilization, min(quota.LimitBytes, protocol.MaxLoggedBytes)):
-		return fmt.Sprintf("the directories of journal group %q are at %d%% of a limit", journal.Group, usage.DirectoryPercent)
+	case usage != nil && usage.FreeDirectoryBytes <= growthBytes+int64(minDirectoryShare*float64(min(quota.LimitBytes, protocol.MaxLoggedBytes))):
+		return fmt.Sprintf("the directories of journal group %q have space for %d bytes", journal.Group, usage.FreeDirectoryBytes)
 	case hasFillingMember:
 		return fmt.Sprintf("a replica of journal group %q with a smaller quota is nearly full", journal.Group)
 	case state.HasLostMajority(journal.ID): // Its empty disks are rebuilt only up to the released records.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,19 +15,19 @@ import (
 func TestFlushRetentionLastsWhileTheJournalHasSpace(t *testing.T) {
 	const quotaBytes = 1000 << 20
 	for name, test := range map[string]struct {
-		usedPercent, directoryPercent, growthPercent int64
-		hasFillingMember, isEnded                    bool
+		usedPercent, freePercent, growthPercent int64
+		hasFillingMember, isEnded               bool
 	}{
-		"a slow group below 80%":           {usedPercent: 79, directoryPercent: 85, growthPercent: 1},
-		"a slow group at 80%":              {usedPercent: 81, isEnded: true},
-		"a fast group with time left":      {usedPercent: 55, growthPercent: 30},
-		"a fast group without":             {usedPercent: 60, growthPercent: 30, isEnded: true},
-		"any group below a third":          {usedPercent: 30, growthPercent: 200},
-		"the rewrites fall behind":         {usedPercent: 40, directoryPercent: 91, isEnded: true},
-		"they fall behind in a fast group": {usedPercent: 40, directoryPercent: 80, growthPercent: 20, isEnded: true},
-		"a smaller replica fills":          {usedPercent: 10, hasFillingMember: true, isEnded: true},
+		"a slow group below 80%":      {usedPercent: 79, freePercent: 5, growthPercent: 1},
+		"a slow group at 80%":         {usedPercent: 81, isEnded: true},
+		"a fast group with time left": {usedPercent: 55, growthPercent: 30},
+		"a fast group without":        {usedPercent: 60, growthPercent: 30, isEnded: true},
+		"any group below a third":     {usedPercent: 30, growthPercent: 90},
+		"the disk or the log fills":   {usedPercent: 40, freePercent: 3, isEnded: true},
+		"it fills in a fast group":    {usedPercent: 40, freePercent: 22, growthPercent: 20, isEnded: true},
+		"a smaller replica fills":     {usedPercent: 10, hasFillingMember: true, isEnded: true},
 	} {
-		usage := &pb.JournalUsage{UsedBytes: test.usedPercent * quotaBytes / 100, QuotaBytes: quotaBytes, DirectoryPercent: test.directoryPercent}
+		usage := &pb.JournalUsage{UsedBytes: test.usedPercent * quotaBytes / 100, QuotaBytes: quotaBytes, FreeDirectoryBytes: cmp.Or(test.freePercent, 100) * quotaBytes / 100}
 		cause := findNeedForRelease(cluster.NewState(1, 1), new(cluster.Journal), usage, test.growthPercent*quotaBytes/100, test.hasFillingMember)
 		require.Equal(t, test.isEnded, cause != "", "%s: %q", name, cause)
 	}
