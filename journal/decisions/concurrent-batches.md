@@ -55,7 +55,7 @@ Three alternating runs of each version, of 60 s, on 8 dedicated cores each. Stal
 
 On those fast cores, the last two were too short for 0.5.0 to fill its buffers reliably. On five shared cores, the commit before this work stalled `slow-store` for over 22 s, and its final flush took 47 s.
 The same flush now takes 2.6 s there.
-On those five cores, `slow-store-replay` stalled for 92 ms and was read back, and its 131 MiB were released after 18 s. With one replica down and another pausing for 60 ms in every 80,
+On those five cores, `slow-store` stalled for 68 ms and `slow-store-replay` for 92 ms. Both were read back, and the latter's 131 MiB were released after 18 s. With one replica down and another pausing for 60 ms in every 80,
 `slow-store` stalled for 80 ms, without a read-back. That run was read back when it shared the cores with two other clusters. Its flushes then took 7 s, and writes stalled for 1,046 ms.
 
 ## Cost
@@ -83,7 +83,7 @@ Three alternating runs of 15 s on 32 cores, all read back, show no cost beyond t
 ## What failed
 
 - **Processors remain the limit.** A flush costs about 40 µs for each stream. With all servers and the generator on five shared cores, the replay of `large-key-crash` ran at 1.4 times the live rate.
-  It had not caught up when its spills ended, and writes stalled for 14 s. The buffers of 512 MiB are also below the advised size for 40,000 streams.
+  It had not caught up when its spills ended, and writes stalled for 14 s. After [a further fix](../bugs/storage/spilled-ranges-replay-too-slowly.md), one run stalled for 3.3 s. The buffers of 512 MiB are also below the advised size for 40,000 streams.
 - Spills during a replay first had no lower interval. With buffers of 4 KiB, the simulation then closed segments faster than steps of one block replayed them, and queries restarted for 30 s. They are now a second apart.
 - 256 concurrent ranges in every flush exceeded the memory that `TestBufferSizeCoversTheMemoryOfItsFlush` allows, because ranges that only compute advance in lockstep. New ranges read nothing, and keep the limit of 32.
 - The expected failure for unreadable objects still failed after its fix. Its real cause was a deletion whose check needs those objects.

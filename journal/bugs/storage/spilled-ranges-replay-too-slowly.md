@@ -21,4 +21,6 @@ A flush without progress counts as blocked after 5 s, unless the buffers are 75%
 **Tests.** `TestSpillsCloseFewSegments`, `TestReplayWaitsOnlyForAFlushOfItsOwnRange`, `TestSlowFlushCausesNoSpillWhileTheBuffersHaveRoom`,
 `TestReplayPausesLessAsItsRangesFillTheBuffers` and `TestBuffersOfAReplayingRangeCauseNoFlush`.
 
+The scenario then passed 92 seeds.
+
 **Cost.** During an outage, a node accepts at most about five times its buffer limit each second. A large replay takes more processor time from live writes.
