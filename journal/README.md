@@ -39,7 +39,11 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [The cost of an idle cluster](decisions/idle-cost.md)
 - [96 M points/s, and 256 nodes](decisions/scale.md)
 - [Where the time goes at full size](decisions/where-the-time-goes.md)
-- [Where the time goes at full size](decisions/where-the-time-goes.md)
+- [Only a standing queue shrinks the window](decisions/standing-queues.md)
+- [A flush overlaps its batches, and reads ahead for all of their streams](decisions/concurrent-batches.md)
+- [A host is judged by its own pauses](decisions/stolen-cpu-time.md)
+- [The cost of checkpoints with many ranges](decisions/checkpoint-cost.md)
+- [The cost of a join](decisions/cost-of-a-join.md)
 - [The owner compares names, and reads them only for chosen IDs](decisions/owner-compares-names.md)
 
 ### Load and memory
@@ -130,6 +134,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [A device whose clock goes back](decisions/clock-jumps.md)
 - [A live C37.118 frame is sent after a fixed wait](decisions/c37118-output.md)
 - [Rules evaluate live data from memory, and query everything else](decisions/rules.md)
+- [An alarm revises its past instead of waiting for it](decisions/alarm-revisions.md)
 - [Names of stations](decisions/station-names.md)
 - [Text and file formats](decisions/text-and-file-formats.md)
 - [Ambiguous and damaged files](decisions/ambiguous-and-damaged-files.md)
