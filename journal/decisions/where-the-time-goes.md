@@ -15,13 +15,6 @@ The machines were virtual. Their traffic passes through tunnels on their own cor
 The object stores were SeaweedFS 4.18 without fsync. The round trips between the sites were 6, 36 and 40 ms.
 A lost machine was frozen, and then cut off and powered off. At 120 s a site was lost for 50 s, at 131 s a replica was killed, at 141 s a coordinator, and at 152 s a host was lost.
 
-## The questions after the changes of flow control, flushes and the control plane
-
-1. Does `grid-sites` keep up at 96 M points/s, and does its backlog drain after the loss of the busiest site?
-2. On 256 nodes with 65,536 ranges, how long do a lost host, a lost standby site and a start of all servers stall writes, and when are two stores synchronized?
-
-One cluster of 92 machines answers both. The layout of the first needs that many disks, and the second reuses it with eight nodes on each host.
-
 ## Three runs of `grid-sites` failed
 
 | Commit | Result | Cause | Correction |
@@ -61,7 +54,7 @@ One host had shown none of these. The last corrections have unit tests and the r
 
 The stores together received 333 MB/s in 38 uploads a second, and served 620 reads a second. The largest node had 3.5 GiB of resident memory, the largest replica 1.6 and the largest coordinator 0.4.
 
-## What stands in the way
+## What stood in the way then
 
 The mean use of cores, links and disks is below half, so the stall is waiting: for a decision, and for takeovers that no fault required.
 
@@ -85,3 +78,80 @@ The lost racks were the slowest. Reads of marks probably waited behind the repla
 - A host was lost at 60 s. The longest write of the next 5 s took 3.9 s, which the run cannot tell from that background. 12 nodes were sealed, where the host had 4.
 - 32 nodes joined at 80 s. In the next 50 s about 820 ranges were handed off, where their share is 7,300. The longest write rose to 16.9 s meanwhile.
 - During the final flush, the object store timed out and reported no volume server. 326 seals followed, most for a node that could not use the store or was silent. The flush had not ended after 100 s.
+
+## After the changes of flow control, flushes and the control plane
+
+The questions, which were written before the machines were started:
+
+1. Does `grid-sites` keep up at 96 M points/s, and does its backlog drain after the loss of the busiest site?
+2. On 256 nodes with 65,536 ranges, how long do a lost host, a lost standby site and a start of all servers stall writes, and when are two stores synchronized?
+
+One cluster answered both: 32 hosts of 4 cores, 24 replicas of 6 cores with disks of 8 GiB, 6 coordinators, 8 generators, and in each full site 10 volume servers and a filer of SeaweedFS.
+The disks left each replica a quota of 4.3 to 5.8 GB, which is less than a minute of its group's writes. Other tenants took 10 to 30% of the CPU time, and over 60% of some machines for the whole time.
+A lost machine was frozen at a fixed time, and was cut off or lost its power one or two seconds later. At 180 s the first site was lost, at 192 s a replica and at 202 s a coordinator were killed, at 212 s a host was lost, and at about 230 s the site returned.
+
+### Three more runs of `grid-sites`
+
+Each lasted 10 minutes. All windows and a twentieth of the raw points were read back, and none was lost, doubled or wrong. In each, some extracts of 5,000 streams failed by a timeout.
+
+| Commit | Worst stall before the faults; with them | Cause | Correction |
+| --- | --- | --- | --- |
+| `a5dd1f37`, with BBR | 2.6 s; **49 s** | The backlog of the takeover had drained after 6 s. Then [one group with 14 of the 32 nodes](../bugs/cluster/one-group-has-most-nodes-of-a-site.md) filled its journal. A rebalancing moved one to four nodes in 15 s | Even groups in each site. Larger batches, which begin with the nodes that are behind |
+| `673e4163` and that change of the batches, with `cubic` | 3.2 s; **297 s** and growing. The generators gave up about 63,000 writes | [Ranges that had spilled never caught up](../bugs/storage/spilled-ranges-replay-too-slowly.md), so a journal stayed full. Two of the store's machines were saturated too | The replay of spills has priority. The store's S3 gateways got 16 machines of their own |
+| `762ab7ee`, with `cubic` | 5.4 s; **30.06 s** | See below | |
+
+The last two corrections were made together, so the runs do not show how much each gained.
+
+### The last run
+
+57.8 G points, on 108 machines. Times are in seconds. A row of writes has the medians over its intervals of 100 ms, and its longest write.
+
+| Phase | Limit | 50% | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A write in the first 40 s | One commit: 0.01 to 0.07 | 0.044 | 0.110 | 5.4 | The idle cluster had put all ranges into one site, and 5 healthy nodes were sealed |
+| Both sites share the load | | | | 126 | Each batch of handoffs waits for a flush of about 10 s |
+| A write from 100 s until the faults | The same | 0.037 | 0.082 | 1.2 | Not traced. Two healthy nodes were sealed in that time |
+| Site: its 32 nodes are sealed and reassigned | About 0.4, calculated | 0.66 | 0.71 | | |
+| A write in the next 12 s | About 0.5 | 0.080 | 0.184 | 3.6 | The two nodes of a surviving host were sealed for slow commits, 3 s after the loss |
+| A write from 192 to 212 s | The round trips: 0.05 | 0.085 to 0.101 | 0.25 | **30.06** | Probably one group. Without the site, each of its commits needs a replica whose machine lost 58% of its CPU time and was 9% idle, and which served replays too. That is inferred from the samples and the group's falling usage |
+| Site: its journals are released | Not in the stall | 34 | 53 | 82 | |
+| A host is lost beside the site: reassigned | About 0.4 | | | 0.9 | |
+| A write from 15 s after the return until the store has joined | One commit | 0.036 | 0.069 | 1.8 | Not traced |
+| The returned store is synchronized, with 18 GiB | 92 at `--store-copy-rate` | | | About 255 | It showed no progress in the first 40 s. With the first version of its batches, it had not ended after 390 s |
+
+| Each machine, from 100 to 178 s | Busy, with its tunnel | Taken by other tenants | Cores of its servers | Sent, MB/s | Disk |
+| --- | --- | --- | --- | --- | --- |
+| 32 hosts of 4 cores | 33%, at most 61 | 19%, at most 57 | 0.69; 22 in all | 58 | None |
+| The 16 that survive, from 178 to 230 s | 58%, at most 73 | 13%, at most 48 | 1.5 | 84 | None |
+| 24 replicas of 6 cores | 33%, at most 50 | 11%, at most 62 | 0.96; 23 in all | 1 | 86 MB/s, 32% busy |
+| The 16 that survive | 36%, at most 64 | 8%, at most 60 | 1.3 | Up to 22 | 105 MB/s |
+| 6 coordinators of 4 cores | 26% | 18%, at most 56 | 0.56; 3.4 in all | 1 | |
+| 8 generators of 6 cores | 28% | 25%, at most 64 | 1.0 | 29 | None |
+
+The generators' own lag reached 0.6 s. The largest node had 2.2 GB of resident memory, and the largest replica 1.7.
+
+### 256 nodes, again
+
+19 M points/s from 120,000 keyed streams of 600 unequal collectors and 40,000 without keys, for 6 minutes, with BBR and the build of the second run above. 6.9 G points were acknowledged, and the read-back found none lost or wrong.
+Three generators timed out in the last check of their stale requests. No site became the standby, so the lost one had a third of the ranges.
+
+| Event | Worst stall, s | Goal |
+| --- | --- | --- |
+| No fault. 28 healthy nodes were sealed in the first minute | 2.8 | |
+| A host; two hosts, a replica and a coordinator | 3.1; 2.5 | 0.5 |
+| No fault, with further healthy nodes sealed | 4.5 | |
+| A site; then a replica restarts; then a host | 7.2; 3.6; 8.8 | 1 |
+| All servers but the stores lose power, and start 12 s later | **49** | 15 |
+
+After that start, the coordinators were ready in 6 s, and most replicas in 7. One replica took 24 s, and the seals of its group waited for it. No node flushed until about 48 s after the start.
+The second empty store was synchronized about 30 s after the nodes had started. The replica on one slow machine freed a released journal only after 476 s.
+
+### What stands in the way
+
+The cluster now keeps up without a fault, and a backlog drains. **The goals of 0.3 s without a fault and of 1 s through the loss of a site are missed,** and so are those for 256 nodes.
+
+1. **While a site is lost, a group is as slow as its slowest replica,** and that one also serves replays. Nothing moves load or replays away from a slow group.
+2. **The journal holds less than a minute,** and replays take longer. A run with the quota of [Sizing](../../docs/sizing.md#journal-disk) needs larger disks.
+3. **Healthy nodes are sealed** on machines that lose half of their CPU time, and each seal or handoff stalls its ranges for 0.5 s or more.
+4. **An idle cluster puts all ranges into one site,** and needs two minutes under load to undo that.
+5. **After a start of all servers,** seals wait for the slowest replica, and flushes for all seals.
