@@ -155,3 +155,12 @@ The cluster now keeps up without a fault, and a backlog drains. **The goals of 0
 3. **Healthy nodes are sealed** on machines that lose half of their CPU time, and each seal or handoff stalls its ranges for 0.5 s or more.
 4. **An idle cluster puts all ranges into one site,** and needs two minutes under load to undo that.
 5. **After a start of all servers,** seals wait for the slowest replica, and flushes for all seals.
+
+## After the changes for slow groups and for a start of all servers
+
+The questions, which were written before the machines were started:
+
+1. Does `grid-sites` still stall for 30 s when a site is lost and further faults follow? The cause of that stall was only inferred, and needs machines that lose unequal shares of their CPU time.
+2. How long does a start of all servers stall 256 nodes with 65,536 ranges? On one host, that many nodes saturate the cores.
+
+The smallest cluster that answers them is that of the last run, because smaller object stores were saturated.
