@@ -12,8 +12,13 @@ No copy of those writes is left: the object store was down, one replica never ha
 | --- | --- |
 | Never spill | Writes stop after about 145 s of an outage, with 6% of the journal used. The same disks are still the only copy once the node fails |
 | Spill only what all replicas have | The remaining replica could then repair the others. But one replica that is down would stop all writes in an outage, although a majority runs |
+| Spill first what all replicas have | It delays the case by at most the rest of `--buffer-limit` |
+| Also write the spilled records to a file on the node | That is a further replica, with a quota and a recovery of its own. Its loss with the others is the same case again, and a group of five gives more: it also survives the node |
 
-Both give up a promised case for one outside the promise, so neither was built.
+The first two give up a promised case for one outside the promise, so neither was built.
+
+**No fix is possible within the promises.** While the object store and a minority of the group are down, writes must continue up to the quota, which exceeds the node's memory. Each bit beyond that memory is then only on the disks of the
+remaining majority, whatever the node does. Losing exactly those disks loses it. What a program can do is to return no shorter answer, which the test requires.
 
 ## A partial mirror misses a rollback of etcd
 

@@ -77,7 +77,8 @@ func (c *Chain) SaveIf(ctx context.Context, state *cluster.State, check func([]E
 }
 
 // appendUntilIncluded lists again after each put. That also succeeds for a link that was pruned while its writer
-// paused, so only a listing without a higher number shows that a link belongs to the chain.
+// paused, so only a listing without a higher number shows that a link belongs to the chain. A head with the copies
+// of several writers needs a successor: if the conditional put is not atomic, one of them can still replace it.
 func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State, check func([]Entry) error) error {
 	var missingName string
 	for {
@@ -108,7 +109,7 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State, c
 			if err != nil {
 				return fmt.Errorf("compare with object %q: %w", head.Name, err)
 			}
-			if next == c.knownState && head.Name == c.knownName {
+			if next == c.knownState && head.Name == c.knownName && len(head.copies) <= 1 {
 				if err := deleteObsolete(ctx, c.objects, slices.Concat(entries, copies), head, next); err != nil && ctx.Err() == nil {
 					slog.Warn("cannot delete the older checkpoints", "error", err)
 				}
@@ -147,7 +148,7 @@ func (c *Chain) readHead(ctx context.Context, head Entry) (*cluster.State, error
 	return state, nil
 }
 
-// createLink stores the copy first, so that every link has one.
+// createLink stores the copy first, so that every link has one, and a listing that has a link shows each writer who could replace it.
 func (c *Chain) createLink(ctx context.Context, state *cluster.State, linkNumber uint64) error {
 	if err := c.checkStoreOnce(ctx); err != nil {
 		return err

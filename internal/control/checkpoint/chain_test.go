@@ -1,12 +1,17 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"iter"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +21,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // newWrittenState returns a state whose last transaction is one of writer. States of two writers have diverged.
@@ -239,7 +243,7 @@ func TestReplacementOfAnUnreadableHeadSuspendsCollectionUnlessThatPrecedesTheChe
 }
 
 // The store enforces the condition for sequential puts, so it passes the check at the start.
-func TestKnownIssueConditionalPutIsNotAtomic(t *testing.T) {
+func TestConditionalPutThatIsNotAtomicReplacesNoAcceptedLink(t *testing.T) {
 	objects := memory.New()
 	require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
 	racing := faultyStore{Store: objects, putLink: func(ctx context.Context, name string, data []byte) error {
@@ -248,11 +252,70 @@ func TestKnownIssueConditionalPutIsNotAtomic(t *testing.T) {
 	}}
 	diverged := newWrittenState(2, 40)
 	diverged.Writers[1] = 10
-	err := saveOnce(t, racing, diverged)
-	if err == nil {
-		err = errors.New("the chain has accepted two diverged histories")
+	require.ErrorContains(t, saveOnce(t, racing, diverged), "went backward")
+	requireHead(t, objects, newWrittenState(1, 20))
+}
+
+// nonAtomicStore tests the condition of a put before it stores the object, and calls delay before each step.
+type nonAtomicStore struct {
+	objectstore.Store
+	delay func()
+}
+
+func (s nonAtomicStore) Put(ctx context.Context, name string, data []byte) error {
+	s.delay()
+	return s.Store.Put(ctx, name, data)
+}
+
+func (s nonAtomicStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	s.delay()
+	if isPresent, err := objectstore.HasObject(ctx, s.Store, name); err != nil || isPresent {
+		return cmp.Or(err, objectstore.ErrExists)
 	}
-	expectedfailure.RequireFailure(t, err, "two diverged histories")
+	return s.Put(ctx, name, data)
+}
+
+func (s nonAtomicStore) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+	s.delay()
+	return s.Store.List(ctx, prefix)
+}
+
+func (s nonAtomicStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	s.delay()
+	return s.Store.ReadAt(ctx, name, offset, length)
+}
+
+func TestHeadDescendsFromEachAcceptedStateIfTheConditionalPutIsNotAtomic(t *testing.T) {
+	diverged := newWrittenState(2, 40)
+	diverged.Writers[1] = 15
+	states := []*cluster.State{newWrittenState(1, 15), newWrittenState(1, 20), newWrittenState(1, 30), diverged}
+	for seed := range uint64(500) {
+		synctest.Test(t, func(t *testing.T) {
+			objects := memory.New()
+			require.NoError(t, saveOnce(t, objects, newWrittenState(1, 10)))
+			saveErrors := make([]error, len(states))
+			var writers sync.WaitGroup
+			for index, state := range states {
+				random := rand.New(rand.NewPCG(seed, uint64(index)))
+				delay := func() { time.Sleep(time.Duration(random.Int64N(int64(time.Second) << random.IntN(6)))) }
+				writers.Go(func() { saveErrors[index] = saveOnce(t, nonAtomicStore{objects, delay}, state) })
+			}
+			writers.Wait()
+			require.Contains(t, saveErrors, nil, "seed %d", seed)
+			entries, err := List(t.Context(), objects)
+			require.NoError(t, err)
+			newest, _ := FindNewest(entries)
+			head, err := Read(t.Context(), objects, newest)
+			require.NoError(t, err)
+			for index, state := range states {
+				if saveErrors[index] == nil {
+					require.NoError(t, lineage.CheckDescent(head, state), "seed %d, accepted revision %d", seed, state.Revision)
+				} else {
+					require.ErrorContains(t, saveErrors[index], "went backward", "seed %d", seed)
+				}
+			}
+		})
+	}
 }
 
 func TestCheckpointOfABackupSurvivesTheLossOfEitherCopy(t *testing.T) {

@@ -163,7 +163,8 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 	r.next = cluster.NewState(r.previous.ClusterID, len(state.Ranges))
 	r.next.Generation, r.next.GenerationID, r.next.Revision = state.Generation, state.GenerationID, source.Revision
 	r.next.FormatVersion, r.next.Writers = state.FormatVersion, r.sourceWriters
-	r.next.Settings.StoredUndoPeriod, r.next.Settings.FormerNames = state.Settings.StoredUndoPeriod, state.Settings.FormerNames
+	r.next.Settings = state.Settings // The record of names and IDs describes the data. Only the retention must be set again.
+	r.next.Settings.Revision, r.next.Settings.Retention, r.next.Settings.RetentionRules = 0, 0, ""
 	r.next.Tokens = r.previous.Tokens.Revoke(slices.Collect(maps.Keys(state.Tokens.IsRevoked))...) // The tokens files can outlive the cluster.
 	copyError := r.copySnapshots(ctx, state, source)
 	if copyError == nil {

@@ -17,7 +17,7 @@ import (
 const (
 	// objectDigestName has the result of computeObjectDigest at the end of the last backup.
 	objectDigestName = "backup/object-digest"
-	// maxWalkedRanges bounds the names that requireObjectsOf holds at once.
+	// maxWalkedRanges bounds the names that a walk of whole trees holds at once.
 	maxWalkedRanges = 64
 )
 

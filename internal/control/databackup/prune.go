@@ -65,7 +65,14 @@ func (r *run) deleteUnneeded(ctx context.Context) (deletedCount int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	unneeded = append(unneeded, unreachable...)
+	unindexed, err := r.selectUnreachableWithoutIndex(ctx, slices.DeleteFunc(flushed, func(name string) bool {
+		_, isUnreachable := slices.BinarySearch(unreachable, name)
+		return isUnreachable
+	}))
+	if err != nil {
+		return 0, err
+	}
+	unneeded = slices.Concat(unneeded, unreachable, unindexed)
 	if err := r.destination.Delete(ctx, unneeded); err != nil {
 		return 0, err
 	}
@@ -103,14 +110,12 @@ func (r *run) readEarlierInventories(ctx context.Context) (inventories, names []
 func (s *Service) selectUnreachable(
 	ctx context.Context, destination objectstore.Store, backup *cluster.State, indexObjects objectstore.Store, names []string,
 ) (unreachable []string, _ error) {
-	var retained snapshot.RetainedRoots
-	if err := retained.Update(ctx, destination, backup); err != nil {
+	getRoots, err := loadAllRoots(ctx, destination, backup)
+	if err != nil {
 		return nil, err
 	}
-	acceptAll := func(*cluster.Snapshot, []byte) bool { return true }
-	getRoots := func(index uint32) [][]byte { return append(retained.List(index, acceptAll), backup.Ranges[index].Root) }
 	trees := s.NewTreeStore(destination)
-	err := s.NewTreeStore(indexObjects).VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
+	err = s.NewTreeStore(indexObjects).VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
 		usages, err := trees.MeasureUsage(ctx, indexes, getRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
 		for position, usage := range usages {
 			if usage.IsUnreachable() {
@@ -120,4 +125,53 @@ func (s *Service) selectUnreachable(
 		return err
 	})
 	return unreachable, err
+}
+
+// loadAllRoots returns a function that lists the roots of a range in backup and in its snapshots.
+func loadAllRoots(ctx context.Context, destination objectstore.Store, backup *cluster.State) (func(rangeIndex uint32) [][]byte, error) {
+	var retained snapshot.RetainedRoots
+	acceptAll := func(*cluster.Snapshot, []byte) bool { return true }
+	getRoots := func(index uint32) [][]byte { return append(retained.List(index, acceptAll), backup.Ranges[index].Root) }
+	return getRoots, retained.Update(ctx, destination, backup)
+}
+
+// selectUnreachableWithoutIndex returns those of names whose index is damaged in the destination, and that r.next provably does not reach.
+func (r *run) selectUnreachableWithoutIndex(ctx context.Context, names []string) (unindexed []string, _ error) {
+	trees := r.NewTreeStore(r.destination)
+	err := trees.VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
+		for _, index := range indexes {
+			if index.Damage != nil {
+				unindexed = append(unindexed, index.Name)
+			}
+		}
+		return nil
+	})
+	if err != nil || len(unindexed) == 0 {
+		return nil, err
+	}
+	getRoots, err := loadAllRoots(ctx, r.destination, r.next)
+	for start := 0; start < len(r.next.Ranges) && len(unindexed) > 0 && err == nil; start += maxWalkedRanges {
+		var roots [][]byte
+		for index := start; index < min(start+maxWalkedRanges, len(r.next.Ranges)); index++ {
+			roots = append(roots, getRoots(uint32(index))...)
+		}
+		unindexed, err = omitReachedObjects(ctx, trees, r.destination, roots, unindexed)
+	}
+	return unindexed, err
+}
+
+// omitReachedObjects needs no index of the named objects, and reads all inner nodes of roots instead. It returns nothing if damage can hide an object.
+func omitReachedObjects(ctx context.Context, trees TreeStore, objects objectstore.Store, roots [][]byte, names []string) ([]string, error) {
+	bases := make([][]byte, len(roots))
+	reached, err := trees.ListUnsharedObjects(ctx, roots, bases, objects)
+	if series.HasCode(err, series.CodeDataLoss) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if damaged, err := trees.FindDamagedUndoBlobs(ctx, roots, bases); err != nil || len(damaged) > 0 {
+		return nil, err
+	}
+	reachedNames := reached.ListAll()
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(reachedNames, name) }), nil
 }

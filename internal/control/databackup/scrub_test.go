@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // earlierObject has only leaves that the last root reaches.
@@ -87,6 +88,19 @@ func TestSuccessiveBackupsReadEachEarlierObjectInTurn(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 	}
+}
+
+// The scrub may read one byte instead of minScrubBytes, and continues after the changed object.
+func TestKnownIssueBackupMissesAChangeInAnObjectThatItDoesNotRead(t *testing.T) {
+	r := newCopiedRun(t)
+	data, err := objectstore.ReadWhole(t.Context(), r.destination, earlierObject)
+	require.NoError(t, err)
+	require.NoError(t, r.destination.Put(t.Context(), earlierObject, flipLeafBit(data)))
+	require.NoError(t, r.destination.Put(t.Context(), scrubPositionName, []byte(earlierObject)))
+	require.NoError(t, (&scrub{run: r, maxListedObjects: maxListedObjects, remainingBytes: 1}).checkAll(t.Context()))
+	damages, err := r.NewTreeStore(r.destination).FindDamagedObjects(t.Context(), r.next.ListRoots(), [][]byte{nil})
+	require.NoError(t, err)
+	expectedfailure.RequireFailure(t, damages[earlierObject], "checksum")
 }
 
 func TestBackupFailsIfAnEarlierObjectIsDamagedInBothStores(t *testing.T) {

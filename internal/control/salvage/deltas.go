@@ -3,9 +3,7 @@ package salvage
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"strings"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
@@ -46,15 +44,13 @@ func (l *lostStreams) addDeltaBlobs(ctx context.Context, storage Storage) error 
 			continue
 		}
 		extent := l.rangeBlobs[index]
-		extent.source = fmt.Sprintf("%s-%d", strings.ReplaceAll(extent.object, "/", "-"), extent.offset)
+		extent.source = formatLocation(&extent)
 		extent.Stream, extent.First, extent.Last = streams[blob.pointer], blob.span.Start, blob.span.End-1
 		if extent.Stream == (series.StreamID{}) {
-			extent.Stream = series.Named(extent.source).ID
-			l.byID[extent.Stream] = &lostStream{
-				Stream: series.Stream{ID: extent.Stream}, directory: "unknown-stream/", intervals: []series.Interval{series.AllTime},
-			}
+			l.addUnknownStream(extent)
+		} else {
+			l.addExtent(extent)
 		}
-		l.addExtent(extent)
 	}
 	return nil
 }

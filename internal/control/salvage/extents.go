@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -20,8 +21,8 @@ import (
 
 const indexBatchSize = 4096
 
-// flushObjectPattern matches the objects of flushes, with the journal and the number of the flush.
-var flushObjectPattern = regexp.MustCompile(`^([0-9a-f]{16})/([0-9]{1,19})-[0-9]+$`)
+// flushObjectPattern matches the objects of flushes, which have the journal and the number of the flush.
+var flushObjectPattern = regexp.MustCompile(`^[0-9a-f]{16}/[0-9]{1,19}-[0-9]+$`)
 
 // lostStream is a stream of which a repair can give up points.
 type lostStream struct {
@@ -48,6 +49,23 @@ type storedExtent struct {
 	flushNumber uint64
 }
 
+// newStoredExtent requires that object matches flushObjectPattern.
+func newStoredExtent(object string, extent treeformat.Extent, offset int64) storedExtent {
+	journal, flush, _ := strings.Cut(object, "/")
+	flush, _, _ = strings.Cut(flush, "-")
+	flushNumber, _ := strconv.ParseUint(flush, 10, 64) // The pattern admits only valid numbers.
+	return storedExtent{extent, object, offset, journal, flushNumber}
+}
+
+// formatLocation returns a text that no other extent has.
+func formatLocation(extent *storedExtent) string {
+	return fmt.Sprintf("%s-%d", strings.ReplaceAll(extent.object, "/", "-"), extent.offset)
+}
+
+func generateStreamID(extent *storedExtent) series.StreamID {
+	return series.Named(formatLocation(extent)).ID
+}
+
 // lostStreams holds the streams of one range.
 type lostStreams struct {
 	byID map[series.StreamID]*lostStream
@@ -58,6 +76,26 @@ type lostStreams struct {
 	damagedBlobs map[string][]treeformat.Pointer
 	// rangeBlobs has the extents that belong to no tree.
 	rangeBlobs []storedExtent
+	// unindexedNames has the objects whose header or index is damaged.
+	unindexedNames []string
+}
+
+// overlaps reports whether a time from first to last is lost in a stream that the verification has reported.
+func (l *lostStreams) overlaps(first, last int64) bool {
+	for _, stream := range l.byID {
+		if stream.directory == "" && stream.overlaps(first, last) {
+			return true
+		}
+	}
+	return l.includesAll
+}
+
+// addUnknownStream adds extent as the only one of a stream, whose ID is generated.
+func (l *lostStreams) addUnknownStream(extent storedExtent) {
+	id := generateStreamID(&extent)
+	l.byID[id] = &lostStream{
+		Stream: series.Stream{ID: id}, directory: "unknown-stream/", intervals: []series.Interval{series.AllTime}, extents: []storedExtent{extent},
+	}
 }
 
 // listLostStreams returns the streams and the intervals that verified reports. A repair changes no others.
@@ -92,7 +130,11 @@ func (l *lostStreams) findExtents(ctx context.Context, storage Storage, rangeInd
 		defer func() { names = nil }()
 		return storage.VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
 			for _, index := range indexes {
-				l.addExtents(index, rangeIndex)
+				if index.Damage != nil {
+					l.unindexedNames = append(l.unindexedNames, index.Name)
+				} else {
+					l.addExtents(index, rangeIndex)
+				}
 			}
 			return nil
 		})
@@ -114,10 +156,8 @@ func (l *lostStreams) findExtents(ctx context.Context, storage Storage, rangeInd
 }
 
 func (l *lostStreams) addExtents(index *tree.ObjectIndex, rangeIndex uint32) {
-	groups := flushObjectPattern.FindStringSubmatch(index.Name)
-	flushNumber, _ := strconv.ParseUint(groups[2], 10, 64) // The pattern admits only valid numbers.
 	for extent, location := range index.LocateExtents {
-		stored := storedExtent{extent, index.Name, int64(location.Offset), groups[1], flushNumber}
+		stored := newStoredExtent(index.Name, extent, int64(location.Offset))
 		switch {
 		case extent.RangeIndex != rangeIndex:
 		case extent.Height == treeformat.RootHeight:

@@ -20,7 +20,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const maxConcurrentStreams = 4
+const (
+	maxConcurrentStreams = 4
+	// rootPrefix starts the name of every saved file.
+	rootPrefix = "salvage/"
+)
 
 // Storage is the access to the object store.
 type Storage struct {
@@ -46,16 +50,20 @@ func SavePoints(ctx context.Context, storage Storage, rangeIndex uint32, verifie
 	if len(lost.byID) == 0 && !lost.includesAll {
 		return Result{}, nil
 	}
-	if err := lost.findExtents(ctx, storage, rangeIndex); err != nil {
+	prefix := fmt.Sprintf("%srange-%d-%016x/", rootPrefix, rangeIndex, verified.ComputeDigest())
+	err := lost.findExtents(ctx, storage, rangeIndex)
+	if err == nil {
+		err = lost.addUnindexedObjects(ctx, storage, rangeIndex, prefix)
+	}
+	if err != nil {
 		return Result{}, fmt.Errorf("find the leaves of range %d: %w", rangeIndex, err)
 	}
 	if err := lost.addDeltaBlobs(ctx, storage); err != nil {
 		return Result{}, fmt.Errorf("find the deferred and the deleted writes of range %d: %w", rangeIndex, err)
 	}
-	prefix := fmt.Sprintf("salvage/range-%d-%016x/", rangeIndex, verified.ComputeDigest())
 	ids := slices.SortedFunc(maps.Keys(lost.byID), func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) })
 	var pointCount atomic.Uint64
-	err := storage.Scheduler.ForEach(ctx, len(ids), maxConcurrentStreams, func(ctx context.Context, index int) error {
+	err = storage.Scheduler.ForEach(ctx, len(ids), maxConcurrentStreams, func(ctx context.Context, index int) error {
 		stream := lost.byID[ids[index]]
 		saver := &streamSaver{Storage: storage, prefix: prefix + stream.directory, stream: stream, files: map[string]*series.Points{}}
 		err := saver.saveExtents(ctx)

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -146,6 +147,46 @@ func (r *testRange) savePoints() map[string]map[string]string {
 	return streams
 }
 
+func TestLeavesOfATruncatedObjectAreSavedOnce(t *testing.T) {
+	const streamCount = 100
+	objects, random := memory.New(), rand.New(rand.NewPCG(1, 1))
+	r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
+	deltas, expected := map[series.StreamID][]memtable.Delta{}, []map[string]string{}
+	for index := range streamCount {
+		var buffer memtable.Buffer
+		points := map[string]string{}
+		for time := range 3 * memtable.ChunkPoints {
+			value := random.IntN(1000)
+			buffer.AppendPoint(int64(time), float64(value))
+			points[fmt.Sprintf("1970-01-01T00:00:00.%09dZ", time)] = fmt.Sprint(value)
+		}
+		deltas[series.IDFromName(fmt.Sprint(index))], expected = []memtable.Delta{buffer.Take()}, append(expected, points)
+	}
+	roots, err := r.trees.Flush(t.Context(), "0000000000000000/1", []tree.RangeUpdate{{RangeState: tree.RangeState{Deltas: deltas}, Range: 7}})
+	require.NoError(t, err)
+	r.root = roots[0]
+	root, err := treeformat.ParseRoot(r.root)
+	require.NoError(t, err)
+	r.damageBlobs(root.Catalog, root.CatalogCopy)
+	for name, data := range r.readObjects("0") {
+		index, err := treeformat.ParseObjectHeader(name, data[:treeformat.ObjectHeaderBytes])
+		require.NoError(t, err)
+		require.NoError(t, objects.Put(t.Context(), name, data[:index.Offset]))
+	}
+	actual := r.savePoints()
+	require.LessOrEqual(t, len(actual), streamCount+5, "few other bytes may decode as leaves")
+	for key, points := range actual {
+		require.True(t, strings.HasPrefix(key, "unknown-stream:"), key)
+		expected = slices.DeleteFunc(expected, func(written map[string]string) bool { return maps.Equal(written, points) })
+	}
+	require.Zero(t, len(expected), "streams that were not saved")
+
+	fileCount := len(r.readObjects("salvage/"))
+	r.root[1] ^= 1 // Other damage has another prefix.
+	r.savePoints()
+	require.LessOrEqual(t, len(r.readObjects("salvage/")), fileCount+5)
+}
+
 func TestSavePoints(t *testing.T) {
 	a, b := series.Named("a"), series.Named("b")
 	newRange := func(t *testing.T) (*testRange, treeformat.RangeRoot, treeformat.Entry) {
@@ -174,14 +215,17 @@ func TestSavePoints(t *testing.T) {
 	t.Run("statistics of expired points", func(t *testing.T) {
 		objects := memory.New()
 		r := &testRange{T: t, objects: objects, trees: tree.NewStore(objects, 0)}
+		angleStream, flags := series.Stream{ID: b.ID, Name: b.Name, Tags: map[string]string{"unit": "deg"}}, &rollup.Flags{Span: series.AllTime}
+		flags.AddTime(2)
 		r.flush(a, func(buffer *memtable.Buffer) { buffer.Append([]int64{1, 2, 11, 12, 21}, []float64{1, 3, 5, 5, 7}) })
+		r.flush(angleStream, func(buffer *memtable.Buffer) { buffer.Append([]int64{1, 2}, []float64{170, -150}) })
 		work := tree.Maintenance{Expiry: new(tree.Expiry)}
 		_, err := r.trees.PlanExpiry(t.Context(), r.root, tree.ExpiryPolicy{
 			GetCutoffs: func(series.Stream) tree.Cutoffs {
 				return tree.Cutoffs{PointsBefore: 20, StatisticsBefore: 0, Width: 10}
 			},
 			ReadFlags: func(_ context.Context, streams []series.Stream, _ series.Interval) ([]*rollup.Flags, error) {
-				return make([]*rollup.Flags, len(streams)), nil
+				return slices.Repeat([]*rollup.Flags{flags}, len(streams)), nil
 			},
 		}, func(changes tree.ExpiryChanges) error {
 			work.Expiry.AddChanges(7, changes)
@@ -196,8 +240,14 @@ func TestSavePoints(t *testing.T) {
 		r.damageBlobs(root.Catalog, root.CatalogCopy)
 		actual := r.savePoints()
 		require.Equal(t, "7", actual[".:a"][formatTime(21)])
-		for name, expected := range map[string][2]string{"count": {"2", "2"}, "min": {"1", "5"}, "mean": {"2", "5"}, "max": {"3", "5"}, "stddev": {"1", "0"}} {
+		for name, expected := range map[string][2]string{"count": {"2", "2"}, "min": {"1", "5"}, "mean": {"2", "5"}, "max": {"3", "5"}, "stddev": {"1", "0"},
+			"unflagged-count": {"1", "2"}, "unflagged-mean": {"1", "5"}} {
 			require.Equal(t, map[string]string{formatTime(1): expected[0], formatTime(11): expected[1]}, actual["statistics-"+name+":a"], name)
+		}
+		for name, expected := range map[string]float64{"circular-mean": -170, "unflagged-circular-mean": 170} {
+			mean, err := strconv.ParseFloat(actual["statistics-"+name+":b"][formatTime(1)], 64)
+			require.NoError(t, err, name)
+			require.InDelta(t, expected, mean, 1e-3, name)
 		}
 	})
 	t.Run("root", func(t *testing.T) {
@@ -208,6 +258,13 @@ func TestSavePoints(t *testing.T) {
 	t.Run("object of a node", func(t *testing.T) {
 		r, _, top := newRange(t)
 		require.NoError(t, r.objects.Delete(t.Context(), []string{top.Object}))
+		require.Equal(t, saved{".:a": pointsOfA}, r.savePoints())
+	})
+	t.Run("node above an object with a damaged header", func(t *testing.T) {
+		r, _, top := newRange(t)
+		leaves, err := r.trees.NewLoader(t.Context()).LoadChildren(&top)
+		require.NoError(t, err)
+		r.damageBlobs(top.Pointer, treeformat.Pointer{Object: leaves[0].Object})
 		require.Equal(t, saved{".:a": pointsOfA}, r.savePoints())
 	})
 	t.Run("nodes of a sliced flush", func(t *testing.T) {

@@ -135,11 +135,15 @@ func (s *streamSaver) addPoint(directory string, time int64, value float64) {
 	s.bufferedCount++
 }
 
+func formatFileName(id series.StreamID, partIndex int) string {
+	return fmt.Sprintf("%s-%06d.parquet", id, partIndex)
+}
+
 func (s *streamSaver) saveFiles(ctx context.Context) error {
 	stream := s.stream.WithCanonicalName()
 	stream.Name = cmp.Or(stream.Name, fmt.Sprintf("%s@%[1]s", stream.ID)) // An import stores no such name.
 	for _, directory := range slices.Sorted(maps.Keys(s.files)) {
-		name := fmt.Sprintf("%s%s%s-%06d.parquet", s.prefix, directory, s.stream.ID, s.partIndex)
+		name := s.prefix + directory + formatFileName(s.stream.ID, s.partIndex)
 		data, err := s.EncodeParquet(ctx, stream, *s.files[directory])
 		if err == nil {
 			err = s.Objects.Put(ctx, name, data)

@@ -110,6 +110,9 @@ func (m *Member) checkEntries(ctx context.Context, expected expectation, entries
 			return err
 		}
 	}
+	if _, hasOtherGeneration := checkpoint.FindNewest(entries); hasOtherGeneration && !isFound { // It is a copy from before a restore.
+		return m.reportOutdated(expected, false, nil)
+	}
 	if !expected.mayLackHead || expected.isListed || m.LocationDigest == "" {
 		return m.reportOutdated(expected, expected.mayLackHead, nil)
 	}

@@ -79,6 +79,30 @@ func TestLastSynchronizedStoreReceivesNoCheckpointAfterItWasEmptiedOrReverted(t 
 	}
 }
 
+func TestOnlyStoreAcceptsNothingOnACopyFromBeforeARestore(t *testing.T) {
+	for name, hasCheckpointedRevision := range map[string]bool{"directly after the restore": false, "later": true} {
+		runWithStores(t, name, func(t *testing.T, f *fixture) {
+			f.state.Stores, f.state.Ranges[0].Epoch = cluster.StoreList{}, 1
+			f.Set = New(task.System, f, "near", Config{Name: "near", Objects: f.near, LocationDigest: "digest"})
+			require.NoError(t, f.near.Put(t.Context(), LocationPrefix+"digest", []byte{0}))
+			require.NoError(t, f.saveNextCheckpoint())
+			earlier, original := copyObjects(t, f.near, ""), f.near.Store
+			f.state = f.state.Clone()
+			f.state.Generation, f.state.Checkpointed = f.state.Generation+1, cluster.CheckpointProgress{}
+			require.NoError(t, checkpoint.NewChain(task.System, original).Save(t.Context(), f.state))
+			if hasCheckpointedRevision {
+				require.NoError(t, f.saveNextCheckpoint())
+			}
+			f.near.Store = earlier
+			require.ErrorIs(t, f.Put(t.Context(), objectName, []byte("x")), ErrOutdated, "a flush must not commit")
+			require.ErrorIs(t, f.saveNextCheckpoint(), ErrOutdated)
+			f.near.Store = original
+			require.NoError(t, f.Put(t.Context(), objectName, []byte("x")))
+			require.NoError(t, f.saveNextCheckpoint())
+		})
+	}
+}
+
 // revertingStore loses its newer objects just before the next upload.
 type revertingStore struct {
 	*faultyStore

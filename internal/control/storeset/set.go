@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -52,6 +53,9 @@ type Set struct {
 	repairs *repairQueue
 	// saved is the newest state of SaveCheckpoint.
 	saved atomic.Pointer[savedState]
+	// lastRevision is the last result of ReadCheckpointedRevision, and revisionFailureTime the time of its last failure for the audit log.
+	lastRevision        atomic.Int64
+	revisionFailureTime atomic.Pointer[time.Time]
 	// suspected is notified by each call of Suspect.
 	suspected task.Signal
 }

@@ -11,10 +11,13 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const maxConcurrentChecks = 8
+const (
+	maxConcurrentChecks = 8
+	auditPrefix         = "audit/"
+)
 
 // UnreferencedPrefixes start the names of the permanent objects that neither a root nor a snapshot reaches.
-var UnreferencedPrefixes = []string{"audit/", "salvage/", checkpoint.SuccessionPrefix}
+var UnreferencedPrefixes = []string{auditPrefix, "salvage/", checkpoint.SuccessionPrefix}
 
 func isUnreferenced(name string) bool {
 	return slices.ContainsFunc(UnreferencedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })

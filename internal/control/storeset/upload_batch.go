@@ -4,14 +4,21 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const maxConcurrentLookups = 32
+const (
+	maxConcurrentLookups = 32
+	// Without the config store, one upload of the audit log in each auditRevisionRetryDelay waits for auditRevisionTimeout.
+	auditRevisionTimeout    = 500 * time.Millisecond
+	auditRevisionRetryDelay = 5 * time.Second
+)
 
 type uploadBatchKey struct{}
 
@@ -74,10 +81,15 @@ func (s *Set) confirmUploads(ctx context.Context, names []string, joinCount uint
 		return cluster.ErrStoreJoined
 	}
 	minRevision := state.Checkpointed.Revision
-	if s.ReadCheckpointedRevision != nil && !isUnreferenced(names[0]) { // The audit log must not wait for the config store.
+	switch {
+	case s.ReadCheckpointedRevision == nil:
+	case strings.HasPrefix(names[0], auditPrefix):
+		minRevision = s.findRevisionForAudit(ctx)
+	default:
 		if minRevision, err = s.ReadCheckpointedRevision(ctx); err != nil {
 			return err
 		}
+		s.lastRevision.Store(minRevision)
 	}
 	return s.CallEach(ctx, stores, func(ctx context.Context, member *Member) error {
 		store, _ := list.FindStore(member.Name)
@@ -95,6 +107,20 @@ func (s *Set) confirmUploads(ctx context.Context, names []string, joinCount uint
 	})
 }
 
+// findRevisionForAudit returns the last known checkpointed revision while the config store does not answer, because the audit log must not wait for that.
+func (s *Set) findRevisionForAudit(ctx context.Context) int64 {
+	if failureTime := s.revisionFailureTime.Load(); failureTime == nil || s.scheduler.Since(*failureTime).Abs() >= auditRevisionRetryDelay {
+		readContext, cancel := s.scheduler.WithTimeout(ctx, auditRevisionTimeout)
+		defer cancel()
+		if revision, err := s.ReadCheckpointedRevision(readContext); err == nil {
+			s.lastRevision.Store(revision)
+			return revision
+		}
+		s.revisionFailureTime.Store(new(s.scheduler.Now()))
+	}
+	return s.lastRevision.Load()
+}
+
 // requireUpload counts the absence of the object name as a failed upload, so that a store that keeps losing objects leaves.
 func (m *Member) requireUpload(ctx context.Context, name string) error {
 	isPresent, err := objectstore.HasObject(ctx, m, name)
@@ -106,7 +132,7 @@ func (m *Member) requireUpload(ctx context.Context, name string) error {
 
 // checkRevision returns ErrOutdated if the store is a copy from before the checkpoint of minRevision. A current store costs only a listing.
 func (m *Member) checkRevision(ctx context.Context, expected expectation, minRevision int64) (err error) {
-	if minRevision == 0 || !expected.store.IsSelfSufficient() {
+	if minRevision = max(minRevision, expected.minRevision); minRevision == 0 || !expected.store.IsSelfSufficient() {
 		return nil
 	}
 	var entries []checkpoint.Entry

@@ -3,12 +3,15 @@ package storeset
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestUploadBatchFailsIfAnyOfSeveralStoresLackedItsVolume(t *testing.T) {
@@ -101,9 +104,42 @@ func TestUploadFailsWhileAStoreRunsOnAnOldCopy(t *testing.T) {
 			f.state.Checkpointed.Revision = 0 // As in a partial mirror.
 			f.ReadCheckpointedRevision = func(context.Context) (int64, error) { return revision, nil }
 			f.near.Store = earlier
-			require.ErrorIs(t, f.Put(t.Context(), objectName+"1", []byte("x")), ErrOutdated)
+			for _, name := range []string{auditName, "salvage/file", objectName + "1"} {
+				require.ErrorIs(t, f.Put(t.Context(), name, []byte("x")), ErrOutdated, name)
+			}
 			f.near.Store = original
 			require.NoError(t, f.Put(t.Context(), objectName+"2", []byte("x")))
+
+			f.ReadCheckpointedRevision = func(ctx context.Context) (int64, error) {
+				<-ctx.Done()
+				return 0, ctx.Err()
+			}
+			startTime := time.Now()
+			for range 3 {
+				require.NoError(t, f.Put(t.Context(), auditName, []byte("x")), "the audit log needs no config store")
+			}
+			require.Less(t, time.Since(startTime), time.Second)
+			f.near.Store = earlier
+			require.ErrorIs(t, f.Put(t.Context(), auditName, []byte("x")), ErrOutdated, "the last known revision applies")
 		})
 	}
+}
+
+const auditName = "audit/entry"
+
+// The copy has the last checkpoint, so each of its replies equals that of the original.
+func TestKnownIssueFlushCommitsToACopyWithTheLastCheckpoint(t *testing.T) {
+	runWithStores(t, "", func(t *testing.T, f *fixture) {
+		f.changeStore("far", excludeStore)
+		require.NoError(t, f.saveNextCheckpoint())
+		original := f.near.Store
+		f.near.Store = copyObjects(t, original, "")
+		putError := f.Put(t.Context(), objectName+"1", []byte("x"))
+		f.near.Store = original
+		var err error
+		if putError == nil {
+			_, err = f.ReadAt(t.Context(), objectName+"1", 0, 1)
+		}
+		expectedfailure.RequireFailure(t, err, objectstore.ErrNotFound.Error())
+	})
 }

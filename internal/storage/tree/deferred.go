@@ -203,19 +203,22 @@ func (d *deferral) storeRemainder(encodedRoot []byte) ([]byte, error) {
 func (f *flush) writeDeferredBlob(update *RangeUpdate, id series.StreamID, deltas []memtable.Delta) treeformat.DeferredBlob {
 	blob := treeformat.DeferredBlob{
 		Pointer: f.writeRetainedBlob(update.Range, treeformat.EncodeDeferredDeltas(deltas)),
-		Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas), Span: memtable.ComputePointSpan(deltas), Deleted: treeformat.ListDeletedIntervals(deltas),
+		Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas), Span: memtable.ComputePointSpan(deltas), ListsDeleted: update.ListsDeletions,
 	}
-	if slices.ContainsFunc(deltas, memtable.Delta.DeletesStream) {
-		blob.Deleted = []series.Interval{series.AllTime}
-	}
-	if spans := listChangedSpans(&blob); len(spans) > 0 && !update.ListsDeletions {
-		blob.Span, blob.Deleted = series.Interval{Start: spans[0].Start, End: spans[len(spans)-1].End}, nil
+	if blob.ListsDeleted {
+		blob.Deleted = treeformat.ListDeletedIntervals(deltas)
+		if slices.ContainsFunc(deltas, memtable.Delta.DeletesStream) {
+			blob.Deleted = []series.Interval{series.AllTime}
+		}
 	}
 	return blob
 }
 
 // listChangedSpans covers the times at which blob may have replaced or deleted a point.
 func listChangedSpans(blob *treeformat.DeferredBlob) []series.Interval {
+	if !blob.ListsDeleted && !blob.HasOnlyPoints {
+		return []series.Interval{series.AllTime}
+	}
 	return mergeSpans(blob.Deleted, []series.Interval{blob.Span})
 }
 

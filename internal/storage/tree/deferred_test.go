@@ -21,7 +21,7 @@ func (r *testRange) flushDeferring() {
 	r.takeBuffers(false)
 	r.flushCount++
 	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Stamp: makeFlushStamp(r.flushCount),
-		DefersOnDamage: true, ListsDeletions: true}
+		DefersOnDamage: true, ListsDeletions: !r.isBeforeVersion6}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
 	require.NoError(r, err)
 	r.state = RangeState{Root: roots[0], Deltas: map[series.StreamID][]memtable.Delta{}}
@@ -249,6 +249,27 @@ func TestOnlyADeferredDeletionPreventsTheExpiryOfAllDeletions(t *testing.T) {
 	r.flushDeferring()
 	err := r.store.RequireAppliedDeletions(t.Context(), r.state.Root)
 	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
+}
+
+// Such a list equals one of release 0.5.0.
+func TestRepairExposesNoPointThatADeletionWithoutListedIntervalsHadDeleted(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.isBeforeVersion6 = true
+	r.write(id, series.Points{Times: []int64{0, 1, 2, 3}, Values: []float64{1, 1, 1, 1}})
+	r.flushDeferring()
+	restore := r.damageCatalog()
+	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{End: 2}})
+	r.flushDeferring()
+	restore()
+	blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
+	require.NoError(t, err)
+	require.Zero(t, blobs[0].Span)
+	require.Empty(t, blobs[0].Deleted)
+	r.isBeforeVersion6 = false
+	r.damageBlob(blobs[0].Pointer)
+	r.repairDamage(treewalk.DamagedDeferredBlob)
+	r.flushDeferring()
+	checkRaw(t, r.openStream(id), series.Interval{End: 2}, series.Points{})
 }
 
 func TestRepairExposesNoPointThatADroppedMutationHadReplacedOrDeleted(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // commonWidth is a multiple of each width of TestRollupsMatchTheModel.
@@ -428,14 +429,64 @@ func TestRepairOfDeferredWritesKeepsTheRollups(t *testing.T) {
 	r.repairDamage(treewalk.DamagedDeferredList)
 	r.flushDeferring()
 	require.NoError(t, RequireApplied(r.state.Root))
+	require.EqualValues(t, 800, r.countWithRollups(id, series.Interval{End: 1000}))
+}
 
-	var count uint64
+func (r *testRange) countWithRollups(id series.StreamID, interval series.Interval) (count uint64) {
 	reader := r.openStream(id)
-	require.NoError(t, reader.WithRollups(reader.Expiry).Windows(t.Context(), series.Interval{End: 1000}, 10, func(window series.Window) error {
+	require.NoError(r, reader.WithRollups(reader.Expiry).Windows(r.Context(), interval, 10, func(window series.Window) error {
 		count += window.Count
 		return nil
 	}))
-	require.EqualValues(t, 800, count)
+	return count
+}
+
+func TestRepairExposesNothingThatADroppedMutationHadChangedInAnExpiredPeriod(t *testing.T) {
+	id, expired := testIDs[0], series.Interval{End: 800}
+	writeLatePoint := func(r *testRange) { r.write(id, series.Points{Times: []int64{105}, Values: []float64{-1}}) }
+	deleteWindows := func(r *testRange) {
+		r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{Start: 100, End: 200}})
+	}
+	// The damaged blob has the last of mutations.
+	repair := func(t *testing.T, isBeforeVersion6 bool, mutations ...func(*testRange)) *testRange {
+		r := newTestRange(t, tinyShape)
+		r.writesIndex, r.isBeforeVersion6 = true, isBeforeVersion6
+		r.write(id, makeRamp(0, 1000))
+		r.flush(Maintenance{})
+		r.expireAll(Cutoffs{PointsBefore: expired.End, StatisticsBefore: series.MinTime, Width: 10})
+		writeLatePoint(r)
+		r.flush(Maintenance{})
+		restore := r.damageCatalog()
+		for _, mutate := range mutations {
+			mutate(r)
+			r.flushDeferring()
+		}
+		restore()
+		blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
+		require.NoError(t, err)
+		r.damageBlob(blobs[len(mutations)-1].Pointer)
+		r.repairDamage(treewalk.DamagedDeferredBlob)
+		r.flushDeferring()
+		require.NoError(t, RequireApplied(r.state.Root))
+		checkRaw(t, r.openStream(id), expired, series.Points{})
+		return r
+	}
+	t.Run("write", func(t *testing.T) {
+		require.EqualValues(t, 800, repair(t, false, writeLatePoint).countWithRollups(id, expired))
+	})
+	t.Run("write after a deferred one", func(t *testing.T) {
+		require.EqualValues(t, 790, repair(t, false, writeLatePoint, writeLatePoint).countWithRollups(id, expired))
+	})
+	t.Run("deletion", func(t *testing.T) {
+		require.EqualValues(t, 700, repair(t, false, deleteWindows).countWithRollups(id, expired))
+	})
+	t.Run("KnownIssueDeletionWithoutListedIntervals", func(t *testing.T) {
+		var err error
+		if count := repair(t, true, deleteWindows).countWithRollups(id, series.Interval{Start: 100, End: 200}); count > 0 {
+			err = fmt.Errorf("the statistics of %d deleted points have returned", count)
+		}
+		expectedfailure.RequireFailure(t, err, "100 deleted points have returned")
+	})
 }
 
 func TestEstimateSharesRequestsAmongStreams(t *testing.T) {

@@ -57,7 +57,7 @@ type RangeUpdate struct {
 	EncodeMarks MarkEncoder
 	// WritesIndex adds sections and latest points to what the update rewrites, and records expiries. It needs format version 5.
 	WritesIndex bool
-	// ListsDeletions sets treeformat.DeferredBlob.Deleted, instead of a wider span. It needs format version 6.
+	// ListsDeletions sets treeformat.DeferredBlob.ListsDeleted. It needs format version 6.
 	ListsDeletions bool
 	Maintenance
 

@@ -37,6 +37,7 @@ type testRange struct {
 	version1FlushCount uint64
 	checksVersions     bool
 	writesIndex        bool
+	isBeforeVersion6   bool
 }
 
 func newTestRange(t testing.TB, treeShape treeformat.Shape) *testRange {

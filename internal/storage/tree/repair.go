@@ -72,8 +72,13 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 		lost = append(lost, blob)
 		// The older points in its span may have been replaced or deleted, so a permanent deletion takes its position.
 		spans := mergeSpans(blob.DroppedBefore, listChangedSpans(&blob))
-		if end, hasRollups := rollupEnds[blob.Stream]; hasRollups { // No salvage has a copy of those.
-			spans = intervalset.Clip(spans, series.Interval{Start: end, End: series.EndOfTime})
+		if end, hasRollups := rollupEnds[blob.Stream]; hasRollups {
+			// That would remove rollups too, which no import restores. The deltas of a repair remove only the late points of the tree.
+			expired := intervalset.Clip(spans, series.Interval{Start: series.MinTime, End: end})
+			if len(expired) > 0 {
+				update.Deltas[blob.Stream] = appendDeletions(update.Deltas[blob.Stream], expired)
+			}
+			spans = mergeSpans(intervalset.Clip(spans, series.Interval{Start: end, End: series.EndOfTime}), blob.Deleted, intersectWithBlobs(expired, blob.Stream, kept))
 		}
 		if len(spans) > 0 && blob.Stream != (series.StreamID{}) {
 			kept = append(kept, f.writeDeferredBlob(update, blob.Stream, appendDeletions(nil, spans)))
@@ -85,6 +90,16 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	update.lostPoints = lostPoints
 	f.replaceDeferredList(root, stored, kept)
 	return f.describeLostBlobs(update, root, lost)
+}
+
+// intersectWithBlobs returns the parts of spans in which those of blobs that belong to the stream id can have points.
+func intersectWithBlobs(spans []series.Interval, id series.StreamID, blobs []treeformat.DeferredBlob) (parts []series.Interval) {
+	for index := range blobs {
+		if blobs[index].Stream == id {
+			parts = append(parts, intervalset.Clip(spans, blobs[index].Span)...)
+		}
+	}
+	return parts
 }
 
 // findRollupEnds returns a time after all rollups of each stream that has any. A damaged catalog has none.

@@ -6,4 +6,4 @@
 - **Fix:** it also recognizes those of rollups, and saves five statistics as series.
 - **Test:** `TestSavePoints/statistics_of_expired_points`.
 - **Cost:** a second scan of each saved extent.
-- **Not saved:** the statistics without flagged samples, the circular means, and the leaves of an object without any intact index. Nothing then names their streams, and that object is never collected.
+- **[Saved only later](repair-omits-unindexed-leaves.md):** the statistics without flagged samples, the circular means, and the leaves of an object without any intact index. Nothing then names their streams, and that object is never collected.

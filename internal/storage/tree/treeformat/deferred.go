@@ -19,8 +19,9 @@ type DeferredBlob struct {
 	HasOnlyPoints bool
 	// Span covers the points that the blob writes. It is series.AllTime if the list does not have it.
 	Span series.Interval
-	// Deleted has the intervals that the blob deletes. Before format version 6, Span covers them instead, except in a list of release 0.5.0.
-	Deleted []series.Interval
+	// With ListsDeleted, which needs format version 6, Deleted has the intervals that the blob deletes.
+	ListsDeleted bool
+	Deleted      []series.Interval
 	// DroppedBefore and DroppedAfter have the spans of earlier and of later blobs of the stream that a repair has dropped.
 	// Only release 0.5.0 sets the first.
 	DroppedBefore, DroppedAfter []series.Interval
@@ -46,7 +47,7 @@ func EncodeDeferredList(blobs []DeferredBlob) []byte {
 		if len(blob.DroppedBefore) > 0 {
 			flags |= deferredFlagHasDroppedBefore
 		}
-		if len(blob.Deleted) > 0 {
+		if blob.ListsDeleted {
 			flags |= deferredFlagHasDeleted
 		}
 		elements = blobio.AppendPointer(append(append(elements, blob.Stream[:]...), flags), &blob.Pointer, previous)
@@ -54,7 +55,7 @@ func EncodeDeferredList(blobs []DeferredBlob) []byte {
 		if len(blob.DroppedBefore) > 0 {
 			elements = appendIntervalList(elements, blob.DroppedBefore)
 		}
-		if len(blob.Deleted) > 0 {
+		if blob.ListsDeleted {
 			elements = appendIntervalList(elements, blob.Deleted)
 		}
 		previous = &blob.Pointer
@@ -93,7 +94,7 @@ func ParseDeferredList(data []byte) (blobs []DeferredBlob, sizeBytes int, _ erro
 		if flags&deferredFlagHasDroppedBefore != 0 {
 			blob.DroppedBefore = readIntervalList(decoder)
 		}
-		if flags&deferredFlagHasDeleted != 0 {
+		if blob.ListsDeleted = flags&deferredFlagHasDeleted != 0; blob.ListsDeleted {
 			blob.Deleted = readIntervalList(decoder)
 		}
 		blobs, previous = append(blobs, blob), blob.Pointer
