@@ -1339,8 +1339,11 @@ type SliceFilter struct {
 	// From format version 4. Selects no mutation, but one block in the form of SegmentIndex.marks.
 	SelectsMarks bool `protobuf:"varint,5,opt,name=selects_marks,json=selectsMarks,proto3" json:"selects_marks,omitempty"`
 	// Without a stream, these 16-byte IDs bound the selected streams, inclusively, and let the replica set next_stream. Release 0.5.0 ignores them.
-	FirstStream   []byte `protobuf:"bytes,6,opt,name=first_stream,json=firstStream,proto3" json:"first_stream,omitempty"`
-	LastStream    []byte `protobuf:"bytes,7,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
+	FirstStream []byte `protobuf:"bytes,6,opt,name=first_stream,json=firstStream,proto3" json:"first_stream,omitempty"`
+	LastStream  []byte `protobuf:"bytes,7,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
+	// Concatenated 16-byte IDs. With a stream, they are selected too, in one interval and one max_bytes.
+	// Without one, only they are selected. Release 0.5.0 ignores them.
+	ListedStreams []byte `protobuf:"bytes,8,opt,name=listed_streams,json=listedStreams,proto3" json:"listed_streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1424,14 +1427,22 @@ func (x *SliceFilter) GetLastStream() []byte {
 	return nil
 }
 
+func (x *SliceFilter) GetListedStreams() []byte {
+	if x != nil {
+		return x.ListedStreams
+	}
+	return nil
+}
+
 type FilterResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Status   FilterResult_Status    `protobuf:"varint,1,opt,name=status,proto3,enum=phasordb.v1.FilterResult_Status" json:"status,omitempty"`
 	Interval *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"` // The blocks have every mutation of these timestamps.
 	// If not empty, the blocks omit the streams from this ID on.
-	NextStream    []byte `protobuf:"bytes,3,opt,name=next_stream,json=nextStream,proto3" json:"next_stream,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextStream       []byte `protobuf:"bytes,3,opt,name=next_stream,json=nextStream,proto3" json:"next_stream,omitempty"`
+	HasListedStreams bool   `protobuf:"varint,4,opt,name=has_listed_streams,json=hasListedStreams,proto3" json:"has_listed_streams,omitempty"` // The replica has selected the points of SliceFilter.listed_streams.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FilterResult) Reset() {
@@ -1483,6 +1494,13 @@ func (x *FilterResult) GetNextStream() []byte {
 		return x.NextStream
 	}
 	return nil
+}
+
+func (x *FilterResult) GetHasListedStreams() bool {
+	if x != nil {
+		return x.HasListedStreams
+	}
+	return false
 }
 
 type ReadSliceResponse struct {
@@ -2460,7 +2478,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
 	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\x120\n" +
 	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\x12\x1b\n" +
-	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xff\x01\n" +
+	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xa6\x02\n" +
 	"\vSliceFilter\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1b\n" +
@@ -2470,12 +2488,14 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\rselects_marks\x18\x05 \x01(\bR\fselectsMarks\x12!\n" +
 	"\ffirst_stream\x18\x06 \x01(\fR\vfirstStream\x12\x1f\n" +
 	"\vlast_stream\x18\a \x01(\fR\n" +
-	"lastStream\"\xe6\x01\n" +
+	"lastStream\x12%\n" +
+	"\x0elisted_streams\x18\b \x01(\fR\rlistedStreams\"\x94\x02\n" +
 	"\fFilterResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .phasordb.v1.FilterResult.StatusR\x06status\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1f\n" +
 	"\vnext_stream\x18\x03 \x01(\fR\n" +
-	"nextStream\"H\n" +
+	"nextStream\x12,\n" +
+	"\x12has_listed_streams\x18\x04 \x01(\bR\x10hasListedStreams\"H\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_COMPLETE\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_RELEASED\x10\x01\x12\x14\n" +

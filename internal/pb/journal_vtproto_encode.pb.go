@@ -885,6 +885,16 @@ func (m *FilterResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasListedStreams {
+		i--
+		if m.HasListedStreams {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.NextStream) > 0 {
 		i -= len(m.NextStream)
 		copy(dAtA[i:], m.NextStream)
@@ -1520,6 +1530,9 @@ func (m *FilterResult) SizeVT() (n int) {
 	l = len(m.NextStream)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasListedStreams {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
@@ -17,23 +20,42 @@ import (
 // ErrReleased means that a range has flushed more than the caller's record of it shows, and the replicas have freed that.
 var ErrReleased = errors.New("the slice is released")
 
-// Filter returns the mutations of one stream that filter selects from all pending slices of base, oldest
+// maxListedStreams bounds the IDs of a request for identities.
+const maxListedStreams = 2048
+
+// ErrTooLarge means that no interval is short enough for the size limit of a replica.
+var ErrTooLarge = segment.ErrResultTooLarge
+
+// ErrStreamsIgnored means that a replica of release 0.5.0 has ignored pb.SliceFilter.ListedStreams.
+var ErrStreamsIgnored = errors.New("the replica filters the points of only one stream")
+
+// PointFilter has the fields of a pb.SliceFilter that select a part of the points.
+type PointFilter struct {
+	Interval   series.Interval
+	IsBackward bool
+	MaxBytes   int
+}
+
+// Filter returns the mutations of the streams ids that filter selects from all pending slices of base, oldest
 // first. They are complete only in interval, which can be shorter than that of filter.
-func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cluster.Range, filter *pb.SliceFilter,
+func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cluster.Range, ids []series.StreamID, filter PointFilter,
 ) (deltas map[series.StreamID][]memtable.Delta, interval series.Interval, _ error) {
-	maxSliceBytes := filter.MaxBytes / int64(len(base.Pending))
-	deltas, interval = map[series.StreamID][]memtable.Delta{}, filter.Interval.ToSeries()
+	maxSliceBytes := int64(filter.MaxBytes / len(base.Pending))
+	deltas, interval = map[series.StreamID][]memtable.Delta{}, filter.Interval
 	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
 		cursor := protocol.NewSliceCursor(base)
 		if cursor.IsDone() {
 			continue
 		}
 		cursor.Filter = &pb.SliceFilter{
-			Stream: filter.Stream, Interval: pb.NewInterval(interval), IsBackward: filter.IsBackward, MaxBytes: maxSliceBytes,
+			Stream: ids[0][:], ListedStreams: concatenateIDs(ids[1:]), Interval: pb.NewInterval(interval), IsBackward: filter.IsBackward, MaxBytes: maxSliceBytes,
 		}
 		response, err := r.filterSlice(ctx, state, cursor)
 		if err != nil {
 			return nil, interval, err
+		}
+		if len(ids) > 1 && !response.FilterResult.HasListedStreams {
+			return nil, interval, ErrStreamsIgnored
 		}
 		interval = response.FilterResult.Interval.ToSeries()
 		for _, block := range response.Blocks {
@@ -45,14 +67,30 @@ func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cl
 	return deltas, interval, nil
 }
 
-// ReadIdentities returns deltas with the existence and the metadata of the streams from first to last, for all pending slices of base.
-func (r *SliceReader) ReadIdentities(ctx context.Context, state *cluster.State, base *cluster.Range, first, last series.StreamID,
+func concatenateIDs(ids []series.StreamID) (encoded []byte) {
+	for _, id := range ids {
+		encoded = append(encoded, id[:]...)
+	}
+	return encoded
+}
+
+// ReadIdentities returns deltas with the existence and the metadata of at least the streams ids, or of all if ids is nil, for all pending slices of base.
+func (r *SliceReader) ReadIdentities(ctx context.Context, state *cluster.State, base *cluster.Range, ids []series.StreamID,
 ) (map[series.StreamID][]memtable.Delta, error) {
+	first, last := uuid.Nil, uuid.Max
+	if len(ids) > 0 {
+		compareIDs := func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) }
+		first, last = slices.MinFunc(ids, compareIDs), slices.MaxFunc(ids, compareIDs)
+	}
+	var listed []byte
+	if len(ids) <= maxListedStreams {
+		listed = concatenateIDs(ids)
+	}
 	deltas := map[series.StreamID][]memtable.Delta{}
 	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
 		for pageStart := first[:]; len(pageStart) > 0 && !protocol.NewSliceCursor(base).IsDone(); {
 			cursor := protocol.NewSliceCursor(base)
-			cursor.Filter = &pb.SliceFilter{FirstStream: pageStart, LastStream: last[:]}
+			cursor.Filter = &pb.SliceFilter{FirstStream: pageStart, LastStream: last[:], ListedStreams: listed}
 			response, err := r.filterSlice(ctx, state, cursor)
 			if err != nil {
 				return nil, err
@@ -87,6 +125,8 @@ func (r *SliceReader) filterSlice(ctx context.Context, state *cluster.State, cur
 		return response, nil
 	case pb.FilterResult_STATUS_RELEASED:
 		return nil, ErrReleased
+	case pb.FilterResult_STATUS_TOO_LARGE:
+		return nil, fmt.Errorf("filter a slice of range %d: status=%v: %w", cursor.Base.Index, status, ErrTooLarge)
 	default:
 		return nil, fmt.Errorf("filter a slice of range %d: status=%v", cursor.Base.Index, status)
 	}

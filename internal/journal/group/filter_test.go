@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster/peer"
@@ -22,7 +21,7 @@ func TestFilterAcceptsNoAnswerOfAReplicaThatIgnoresIt(t *testing.T) {
 	immediate := []time.Duration{0, 0, 0}
 	group := &delayedGroup{delaysMs: [][]time.Duration{immediate, immediate, immediate}}
 	reader := NewSliceReader(Client{Scheduler: task.System, Network: group})
-	_, _, err := reader.Filter(t.Context(), group.makeState(), group.makeState().Ranges[0], new(pb.SliceFilter))
+	_, _, err := reader.Filter(t.Context(), group.makeState(), group.makeState().Ranges[0], []series.StreamID{{}}, PointFilter{})
 	require.ErrorContains(t, err, "has no FilterResult")
 }
 
@@ -53,7 +52,7 @@ func (n singleReplicaNetwork) Replica(string) peer.Replica { return n.replica }
 func TestPagesOfIdentitiesHaveEachStreamOnce(t *testing.T) {
 	state := (&delayedGroup{delaysMs: make([][]time.Duration, 1)}).makeState()
 	reader := NewSliceReader(Client{Scheduler: task.System, Network: singleReplicaNetwork{replica: pagingReplica{}}})
-	deltas, err := reader.ReadIdentities(t.Context(), state, state.Ranges[0], series.StreamID{}, series.StreamID{2})
+	deltas, err := reader.ReadIdentities(t.Context(), state, state.Ranges[0], []series.StreamID{{}, {1}, {2}})
 	require.NoError(t, err)
 	require.Len(t, deltas, 2)
 	require.Len(t, deltas[series.StreamID{1}], 1)
@@ -83,7 +82,7 @@ func TestKnownIssueEachEmptySliceCostsARequest(t *testing.T) {
 		state.Ranges = append(state.Ranges, new(inherited))
 	}
 	for _, record := range state.Ranges {
-		_, err := reader.ReadIdentities(t.Context(), state, record, uuid.Nil, uuid.Max)
+		_, err := reader.ReadIdentities(t.Context(), state, record, nil)
 		require.NoError(t, err)
 	}
 	var err error

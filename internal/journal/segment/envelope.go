@@ -69,10 +69,17 @@ func readEnvelope(magic string, file io.ReaderAt, fileSize int64, message pb.Mes
 
 func readBytes(file io.ReaderAt, offset, size int64) ([]byte, error) {
 	data := make([]byte, size)
-	if count, err := file.ReadAt(data, offset); count < len(data) {
-		return nil, series.Errorf(series.CodeDataLoss, "read %d bytes at offset %d: %v", size, offset, err)
+	if err := fillBuffer(file, offset, data); err != nil {
+		return nil, err
 	}
 	return data, nil
+}
+
+func fillBuffer(file io.ReaderAt, offset int64, buffer []byte) error {
+	if count, err := file.ReadAt(buffer, offset); count < len(buffer) {
+		return series.Errorf(series.CodeDataLoss, "read %d bytes at offset %d: %v", len(buffer), offset, err)
+	}
+	return nil
 }
 
 // readChecked reads bytes whose CRC, continued from initial, must be expected.

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -23,7 +22,7 @@ const layoutsField protowire.Number = 1
 // returns the block of key for the records from requested.First to last. It
 // chooses last so that the block is small, but takes at least one record.
 //
-// The caller may omit records that define no layout. If ids are given, the block has only those streams.
+// The caller may omit records that define no layout. If sorted ids are given, the block has only those streams.
 func ExtractBlock(
 	records []*pb.Record, key cluster.RangeEpoch, requested span.Span, ids ...series.StreamID,
 ) (block []byte, last uint64, err error) {
@@ -120,7 +119,7 @@ func (e *extractor) getSteps(selected *selection) *record.Steps {
 func (e *extractor) selectColumns(layout *pb.Layout) *selection {
 	selected := selection{columnCount: len(layout.Columns)}
 	for index, column := range layout.Columns {
-		if getKey(column) == e.key && (e.ids == nil || slices.Contains(e.ids, makeStreamKey(column).id)) {
+		if getKey(column) == e.key && (e.ids == nil || containsID(e.ids, makeStreamKey(column).id)) {
 			selected.indexes = append(selected.indexes, index)
 			selected.keys = append(selected.keys, makeStreamKey(column))
 		}

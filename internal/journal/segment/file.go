@@ -130,6 +130,12 @@ func (x *Index) BlockSize(key cluster.RangeEpoch) int64 {
 	return x.offsets[position+1] - x.offsets[position]
 }
 
+// GetBlockChecksum returns the checksum of the block for key, which the segment must cover.
+func (x *Index) GetBlockChecksum(key cluster.RangeEpoch) uint32 {
+	position, _ := slices.BinarySearchFunc(x.Coverage, key, CompareCoverage)
+	return x.checksums[position]
+}
+
 // ReadBlock returns the block for key, which the segment must cover.
 func (x *Index) ReadBlock(file io.ReaderAt, key cluster.RangeEpoch) ([]byte, error) {
 	return x.ReadBlockInParts(file, key, nil)
@@ -163,6 +169,11 @@ func AppendDeltas(deltas map[series.StreamID][]memtable.Delta, block []byte) err
 
 // VisitDeltas passes the delta of each stream in block to visit. The deltas alias block.
 func VisitDeltas(block []byte, visit func(series.StreamID, memtable.Delta)) error {
+	return visitSelectedDeltas(block, func(series.StreamID) bool { return true }, visit)
+}
+
+// visitSelectedDeltas is VisitDeltas, but does not parse the deltas of the other streams.
+func visitSelectedDeltas(block []byte, isSelected func(series.StreamID) bool, visit func(series.StreamID, memtable.Delta)) error {
 	var message pb.RangeBlock
 	if err := message.UnmarshalVTUnsafe(block); err != nil || len(message.StreamIds) != len(message.Deltas) {
 		return series.Errorf(series.CodeDataLoss, "range block of %d bytes is malformed", len(block))
@@ -171,6 +182,9 @@ func VisitDeltas(block []byte, visit func(series.StreamID, memtable.Delta)) erro
 		id, err := uuid.FromBytes(message.StreamIds[position])
 		if err != nil {
 			return series.Errorf(series.CodeDataLoss, "range block: %v", err)
+		}
+		if !isSelected(id) {
+			continue
 		}
 		delta, err := memtable.ParseDelta(encoded)
 		if err != nil {

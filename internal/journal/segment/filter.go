@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/google/uuid"
-
 	"github.com/phasordb/phasordb/internal/journal/dedup"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
@@ -33,7 +31,7 @@ type Filter interface {
 	NeedsBlock(summary BlockSummary) bool
 	// NeedsRecord is NeedsBlock for a record of a segment without a file.
 	NeedsRecord(outline *Outline, recordIndex int) bool
-	// ListStreams returns the selected streams, or nil for all.
+	// ListStreams returns the selected streams in ascending order, or nil for all.
 	ListStreams() []series.StreamID
 	// AddBlock adds the block of the records up to sequence, without retaining it. The order of the calls is
 	// that of the journal for identities, and otherwise arbitrary. identityDigest is zero unless the block is that of a whole segment.
@@ -47,17 +45,36 @@ func NewFilter(request *pb.SliceFilter) (Filter, error) {
 	if request.SelectsMarks {
 		return markFilter{new(dedup.Table)}, nil
 	}
-	if len(request.Stream) == 0 {
-		return newIdentityFilter(request)
-	}
-	id, err := uuid.FromBytes(request.Stream)
+	ids, err := parseIDs(request)
 	if err != nil {
-		return nil, series.Errorf(series.CodeInvalid, "slice filter: %v", err)
+		return nil, err
+	}
+	if len(request.Stream) == 0 {
+		return newIdentityFilter(request, ids)
 	}
 	return &pointFilter{
-		id: id, interval: request.Interval.ToSeries(), isBackward: request.IsBackward,
+		ids: ids, interval: request.Interval.ToSeries(), isBackward: request.IsBackward,
 		maxBytes: int(min(max(request.MaxBytes, 1), maxFilterBytes)), lacksStream: map[uint64]bool{},
 	}, nil
+}
+
+// parseIDs returns the stream and the listed streams of request in ascending order, or nil if it has none.
+func parseIDs(request *pb.SliceFilter) (ids []series.StreamID, _ error) {
+	const idBytes = len(series.StreamID{})
+	if len(request.Stream) != 0 && len(request.Stream) != idBytes || len(request.ListedStreams)%idBytes != 0 {
+		return nil, series.Errorf(series.CodeInvalid, "slice filter: stream has %d bytes and listed_streams %d, expected %d for each ID",
+			len(request.Stream), len(request.ListedStreams), idBytes)
+	}
+	for id := range slices.Chunk(slices.Concat(request.Stream, request.ListedStreams), idBytes) {
+		ids = append(ids, series.StreamID(id))
+	}
+	slices.SortFunc(ids, compareIDs)
+	return slices.Compact(ids), nil
+}
+
+func containsID(sorted []series.StreamID, id series.StreamID) bool {
+	_, isFound := slices.BinarySearchFunc(sorted, id, compareIDs)
+	return isFound
 }
 
 // filteredDelta is the part of a delta that a Filter has selected.

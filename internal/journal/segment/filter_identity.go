@@ -18,18 +18,22 @@ const maxIdentityBytes = maxFilterBytes + maxExcessBytes
 type identityFilter struct {
 	first, last series.StreamID
 	isPaged     bool
+	ids         []series.StreamID // Nil selects all from first to last.
 	// next, unless nil, is the lowest ID that did not fit.
 	next      *series.StreamID
 	deltas    []filteredDelta
-	known     map[series.StreamID]knownIdentity
+	known     KnownIdentities
 	sizeBytes int
 }
+
+// KnownIdentities recognizes the deltas that change neither the existence nor the metadata of their streams.
+type KnownIdentities map[series.StreamID]knownIdentity
 
 // knownIdentity is what the selected deltas of a stream have established since its last deletion.
 type knownIdentity struct{ isDescribed, hasPoints bool }
 
-func newIdentityFilter(request *pb.SliceFilter) (Filter, error) {
-	f := &identityFilter{last: uuid.Max, isPaged: len(request.FirstStream) > 0, known: map[series.StreamID]knownIdentity{}}
+func newIdentityFilter(request *pb.SliceFilter, ids []series.StreamID) (Filter, error) {
+	f := &identityFilter{last: uuid.Max, isPaged: len(request.FirstStream) > 0, ids: ids, known: KnownIdentities{}}
 	if f.isPaged && (f.first.UnmarshalBinary(request.FirstStream) != nil || f.last.UnmarshalBinary(request.LastStream) != nil) {
 		return nil, series.Errorf(series.CodeInvalid, "slice filter: first_stream has %d bytes and last_stream %d, expected 16 each",
 			len(request.FirstStream), len(request.LastStream))
@@ -58,17 +62,18 @@ func (f *identityFilter) NeedsRecord(outline *Outline, recordIndex int) bool {
 	return outline.recordIntervals[recordIndex] == series.AllTime
 }
 
-func (f *identityFilter) ListStreams() []series.StreamID { return nil }
+func (f *identityFilter) ListStreams() []series.StreamID { return f.ids }
 
 func compareIDs(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) }
 
 func (f *identityFilter) isSelected(id series.StreamID) bool {
-	return compareIDs(f.first, id) <= 0 && compareIDs(id, f.last) <= 0 && (f.next == nil || compareIDs(id, *f.next) < 0)
+	return compareIDs(f.first, id) <= 0 && compareIDs(id, f.last) <= 0 && (f.next == nil || compareIDs(id, *f.next) < 0) &&
+		(f.ids == nil || containsID(f.ids, id))
 }
 
 func (f *identityFilter) AddBlock(block []byte, sequence, _ uint64) error {
-	err := VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
-		if f.isSelected(id) && f.recordIdentity(id, delta) {
+	err := visitSelectedDeltas(block, f.isSelected, func(id series.StreamID, delta memtable.Delta) {
+		if f.known.RecordIdentity(id, delta) {
 			encoded := delta.SelectIdentity().AppendWithReplacedTags(nil)
 			f.deltas = append(f.deltas, filteredDelta{sequence, id, encoded})
 			f.sizeBytes += itemOverheadBytes + len(encoded)
@@ -80,14 +85,14 @@ func (f *identityFilter) AddBlock(block []byte, sequence, _ uint64) error {
 	return err
 }
 
-// recordIdentity reports whether delta adds anything to the earlier ones of its stream. Only the first description has an effect.
-func (f *identityFilter) recordIdentity(id series.StreamID, delta memtable.Delta) (isNew bool) {
-	previous, isKnown := f.known[id]
+// RecordIdentity reports whether delta adds anything to the earlier ones of its stream. Only the first description has an effect.
+func (known KnownIdentities) RecordIdentity(id series.StreamID, delta memtable.Delta) (isNew bool) {
+	previous, isKnown := known[id]
 	if delta.DeletesStream() {
 		previous, isKnown = knownIdentity{}, false
 	}
 	next := knownIdentity{previous.isDescribed || delta.Stream() != nil, previous.hasPoints || delta.HasPoints()}
-	f.known[id] = next
+	known[id] = next
 	return !isKnown || next != previous || delta.TagChanges() != nil || len(delta.ReplacedTags()) > 0
 }
 

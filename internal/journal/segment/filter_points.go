@@ -9,14 +9,14 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// pointFilter selects the mutations of one stream in an interval. It shortens the interval until they
+// pointFilter selects the mutations of some streams in an interval. It shortens the interval until they
 // fit in maxBytes. The origin of the interval, which is its start, or its end if isBackward, stays.
 type pointFilter struct {
-	id         series.StreamID
+	ids        []series.StreamID
 	interval   series.Interval
 	isBackward bool
 	maxBytes   int
-	// lacksStream has the identity digests of the blocks in which the stream does not occur.
+	// lacksStream has the identity digests of the blocks in which none of the streams occurs.
 	lacksStream map[uint64]bool
 	selected    []sequencedDelta
 	sizeBytes   int
@@ -24,6 +24,7 @@ type pointFilter struct {
 
 type sequencedDelta struct {
 	sequence uint64
+	id       series.StreamID
 	delta    memtable.Delta
 }
 
@@ -55,14 +56,17 @@ func (f *pointFilter) NeedsRecord(outline *Outline, recordIndex int) bool {
 	return intersects(outline.recordIntervals[recordIndex], f.interval)
 }
 
-func (f *pointFilter) ListStreams() []series.StreamID { return []series.StreamID{f.id} }
+func (f *pointFilter) ListStreams() []series.StreamID { return f.ids }
 
 func (f *pointFilter) AddBlock(block []byte, sequence, identityDigest uint64) error {
-	var selected memtable.Delta
-	hasStream := false
-	err := VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
-		if id == f.id {
-			selected, hasStream = delta.SelectInterval(f.interval), true
+	hasStream, previousCount := false, len(f.selected)
+	err := visitSelectedDeltas(block, func(id series.StreamID) bool { return containsID(f.ids, id) }, func(id series.StreamID, delta memtable.Delta) {
+		hasStream = true
+		if selected := delta.SelectInterval(f.interval); !selected.IsEmpty() {
+			for index, chunk := range selected.Chunks() {
+				selected.Chunks()[index].Block = slices.Clone(chunk.Block)
+			}
+			f.addDelta(sequencedDelta{sequence, id, selected})
 		}
 	})
 	if err != nil {
@@ -71,13 +75,9 @@ func (f *pointFilter) AddBlock(block []byte, sequence, identityDigest uint64) er
 	if !hasStream && identityDigest != 0 {
 		f.lacksStream[identityDigest] = true
 	}
-	if selected.IsEmpty() {
+	if len(f.selected) == previousCount {
 		return nil
 	}
-	for index, chunk := range selected.Chunks() {
-		selected.Chunks()[index].Block = slices.Clone(chunk.Block)
-	}
-	f.addDelta(sequence, selected)
 	if f.sizeBytes > f.maxBytes {
 		f.shortenInterval()
 	}
@@ -87,9 +87,9 @@ func (f *pointFilter) AddBlock(block []byte, sequence, identityDigest uint64) er
 	return nil
 }
 
-func (f *pointFilter) addDelta(sequence uint64, delta memtable.Delta) {
-	f.selected = append(f.selected, sequencedDelta{sequence, delta})
-	visitItems(delta, func(_ series.Interval, sizeBytes int) { f.sizeBytes += sizeBytes })
+func (f *pointFilter) addDelta(added sequencedDelta) {
+	f.selected = append(f.selected, added)
+	visitItems(added.delta, func(_ series.Interval, sizeBytes int) { f.sizeBytes += sizeBytes })
 }
 
 // visitItems passes the interval and the memory of each chunk and each deletion to visit.
@@ -120,7 +120,7 @@ func (f *pointFilter) shortenInterval() {
 	f.selected, f.sizeBytes = nil, 0
 	for _, candidate := range previous {
 		if kept := candidate.delta.SelectInterval(f.interval); !kept.IsEmpty() {
-			f.addDelta(candidate.sequence, kept)
+			f.addDelta(sequencedDelta{candidate.sequence, candidate.id, kept})
 		}
 	}
 }
@@ -154,7 +154,7 @@ func (f *pointFilter) findLength() (length uint64, found bool) {
 func (f *pointFilter) GetResult() ([][]byte, *pb.FilterResult) {
 	deltas := make([]filteredDelta, len(f.selected))
 	for index, selected := range f.selected {
-		deltas[index] = filteredDelta{selected.sequence, f.id, selected.delta.AppendBinary(nil)}
+		deltas[index] = filteredDelta{selected.sequence, selected.id, selected.delta.AppendBinary(nil)}
 	}
-	return encodeBlocks(deltas), &pb.FilterResult{Interval: pb.NewInterval(f.interval)}
+	return encodeBlocks(deltas), &pb.FilterResult{Interval: pb.NewInterval(f.interval), HasListedStreams: true}
 }

@@ -23,7 +23,7 @@ const (
 	maxSmallInputs   = 16
 	maxLargeInputs   = 3
 	largeInputBytes  = 4 << 20
-	// A filtered read has one worker for each bytesPerWorker of its result. With more, a
+	// A filtered read has one worker for each bytesPerWorker of the result of one stream. With more, a
 	// read for a small result would load segments that it then discards.
 	bytesPerWorker   = 8 << 10
 	maxFilterWorkers = 8
@@ -87,7 +87,8 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 	}
 	workerCount := 1
 	if len(request.Filter.Stream) > 0 || read.needsMarks { // Identities need their blocks in order.
-		workerCount = int(min(max(request.Filter.MaxBytes/bytesPerWorker, 1), maxFilterWorkers))
+		streamCount := int64(max(len(filter.ListStreams()), 1))
+		workerCount = int(min(max(request.Filter.MaxBytes/streamCount/bytesPerWorker, 1), maxFilterWorkers))
 	}
 	err = read.run(ctx, workerCount)
 	result := new(pb.FilterResult)
@@ -236,16 +237,9 @@ func (r *filteredRead) readSegment(ctx context.Context, stored *storedSegment) e
 	if err != nil || !index.Covers(r.key) || !r.needsBlock(index.GetSummary(r.key)) {
 		return err
 	}
-	release, err := s.filterTokens.inputs.acquire(ctx, index.BlockSize(r.key))
-	if err != nil {
-		return err
-	}
-	defer release()
-	block, err := s.readBlock(stored, located, r.key, nil)
-	if err != nil {
-		return err
-	}
-	return r.addBlock(block, last, index.GetSummary(r.key).IdentityDigest)
+	return s.readStreams(ctx, stored, located, r.key, r.filter.ListStreams(), func(block []byte) error {
+		return r.addBlock(block, last, index.GetSummary(r.key).IdentityDigest)
+	})
 }
 
 // readRecords extracts blocks from some records of a segment, in a small fraction of the time of its rewrite.

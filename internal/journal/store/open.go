@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/lru"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
@@ -45,6 +46,7 @@ func newStore(directory vfs.FS, config Config) *Store {
 	s.config.SegmentMemoryLimitBytes = cmp.Or(s.config.SegmentMemoryLimitBytes, max(s.config.MemoryLimitBytes/3, minSegmentMemoryBytes))
 	s.decodeTokens = s.config.Scheduler.NewSemaphore(getDecodeLimit(config.ProcessorCount))
 	s.filterTokens = newFilterTokens(s.config.Scheduler)
+	s.streamPages = lru.NewCache[pagedBlock, *segment.StreamPages](s.config.MemoryLimitBytes / streamPagesDivisor)
 	s.responseMemory = budget.NewPool(s.config.Scheduler, responseMemoryConfig)
 	s.overdueRewriteMutex = s.config.Scheduler.NewMutex()
 	s.compactionMutex = s.config.Scheduler.NewMutex()

@@ -22,8 +22,10 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/lru"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
@@ -96,6 +98,7 @@ type Store struct {
 	// decodeTokens has an element for each segment that is being decoded.
 	decodeTokens        task.Semaphore
 	filterTokens        filterTokens
+	streamPages         *lru.Cache[pagedBlock, *segment.StreamPages]
 	overdueRewriteMutex task.Mutex
 	responseMemory      *budget.Pool
 

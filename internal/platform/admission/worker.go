@@ -23,6 +23,8 @@ type worker struct {
 	isClaimed atomic.Bool
 	lease     *lease // Nil after a release that preceded the expiry.
 	expiry    task.Timer
+	// usedTime is that of the slots that WaitForPeer has released.
+	usedTime time.Duration
 }
 
 // claimWorker returns nil outside of a task, or if its worker is claimed. Otherwise, the caller must call endClaim.
@@ -113,6 +115,28 @@ func WaitForIO(ctx context.Context, wait func()) {
 		controller.scheduler.Select(task.Channels{handedOver})
 		current.acquireSlot(ctx)
 	}
+}
+
+// WaitForPeer is WaitForIO for a wait that is known to be slow, such as a call of another server. Its class is not charged
+// for the start of the wait, and the task keeps that class until its slots have lasted for a quantum together.
+func WaitForPeer(ctx context.Context, wait func()) {
+	current := claimWorker(ctx)
+	defer current.endClaim()
+	if current == nil {
+		wait()
+		return
+	}
+	controller := current.job.controller
+	if held := current.lease; held != nil {
+		current.expiry.Stop()
+		current.usedTime += controller.scheduler.Since(held.grantedAt)
+		if wasValid := controller.releaseSlot(held, 0); wasValid && current.usedTime < quantum {
+			current.lease = nil
+		}
+	}
+	current.job.addWorker(maxWorkers)
+	wait()
+	current.acquireSlot(ctx)
 }
 
 // acquireSlot fails only if ctx has ended.

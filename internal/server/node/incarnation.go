@@ -143,6 +143,7 @@ func (inc *incarnation) followState() {
 		inc.changeLog.ApplyChanges(changed)
 		inc.sequencer.ApplyChanges(changed, state.Revision)
 		inc.replayer.ApplyChanges(changed)
+		inc.views.ApplyChanges(changed)
 		inc.health.RecordRevision(state.Revision)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
@@ -218,7 +217,7 @@ func readDeltas(
 ) (deltas []memtable.Delta, _ series.Interval, err error) {
 	if state.Pending != nil && interval.Start < interval.End {
 		request := treeread.SectionRequest{ID: id, Interval: interval, MaxBytes: treeread.DefaultMaxSectionBytes}
-		admission.WaitForIO(ctx, func() { deltas, interval, err = state.Pending.ReadSection(ctx, request) })
+		deltas, interval, err = state.Pending.ReadSection(ctx, request)
 	}
 	return slices.Concat(deltas, state.Deltas[id]), interval, err
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,25 +30,39 @@ func newSectionLimiter() sectionLimiter {
 	return sectionLimiter{semaphore.NewWeighted(maxPendingTargets), semaphore.NewWeighted(maxLargeSections)}
 }
 
-// limitVisitor returns visit within the limits, for one call whose targets have states.
-func (l sectionLimiter) limitVisitor(states []tree.RangeState, visit treeread.StreamVisitor) treeread.StreamVisitor {
+// limitVisitor returns visit within the limits, for one call whose targets have states. A target waits only once it reads a section
+// of its own, and not for one that it shares with the other targets. With bypassesReader, visit reads the states itself, so each waits first.
+func (l sectionLimiter) limitVisitor(states []tree.RangeState, bypassesReader bool, visit treeread.StreamVisitor) treeread.StreamVisitor {
 	callTargets := semaphore.NewWeighted(maxPendingTargetsPerCall)
 	return func(ctx context.Context, index int, reader *tree.Reader, exists bool) (err error) {
 		if states[index].Pending == nil {
 			return visit(ctx, index, reader, exists)
 		}
-		for _, tokens := range []*semaphore.Weighted{callTargets, l.targets} {
-			admission.WaitForIO(ctx, func() { err = tokens.Acquire(ctx, 1) })
-			if err != nil {
+		var acquired []*semaphore.Weighted
+		defer func() {
+			for _, tokens := range acquired {
+				tokens.Release(1)
+			}
+		}()
+		limits := treeread.SectionLimits{MaxBytes: treeread.DefaultMaxSectionBytes}
+		if l.largeSections.TryAcquire(1) {
+			acquired, limits.MaxBytes = append(acquired, l.largeSections), largeSectionBytes
+		}
+		limits.ReserveMemory = sync.OnceValue(func() error {
+			for _, tokens := range []*semaphore.Weighted{callTargets, l.targets} {
+				if err := tokens.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				acquired = append(acquired, tokens)
+			}
+			return nil
+		})
+		if bypassesReader {
+			if admission.WaitForIO(ctx, func() { err = limits.ReserveMemory() }); err != nil {
 				return err
 			}
-			defer tokens.Release(1)
 		}
-		if !l.largeSections.TryAcquire(1) {
-			return visit(ctx, index, reader, exists)
-		}
-		defer l.largeSections.Release(1)
-		return visit(ctx, index, reader.WithMaxSectionBytes(largeSectionBytes), exists)
+		return visit(ctx, index, reader.WithSectionLimits(limits), exists)
 	}
 }
 

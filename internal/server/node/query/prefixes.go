@@ -66,7 +66,7 @@ func (r restrictedSource) SnapshotStreams(ctx context.Context, ids []series.Stre
 		}
 		return err
 	}
-	err = r.service.store.VisitStreams(ctx, targets, treeread.Access{Kind: treeread.AccessMetadata}, r.service.sections.limitVisitor(states, visit))
+	err = r.service.store.VisitStreams(ctx, targets, treeread.Access{Kind: treeread.AccessMetadata}, visit)
 	if err != nil {
 		release()
 		return nil, nil, err

@@ -156,7 +156,7 @@ func (s *service) fillPages(ctx context.Context, request *pb.QueryRequest, ids [
 	access := predictAccess(request, request.LimitPageBytes(responseBytes))
 	deadline := getPageDeadline(ctx)
 	access.IsOnlyQuery = true
-	return s.store.VisitStreams(ctx, targets, access, s.sections.limitVisitor(states, func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
+	return s.store.VisitStreams(ctx, targets, access, s.sections.limitVisitor(states, request.GetChanges() != nil, func(ctx context.Context, index int, reader *tree.Reader, exists bool) error {
 		builder := newPageBuilder(reader, request, index, responseBytes, deadline)
 		response.Pages[index] = builder.page
 		if request.GetChanges() != nil {

@@ -1,44 +1,39 @@
 package readview
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
-
-	"github.com/google/uuid"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
-	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
-	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
 // pendingSlices implements tree.PendingMutations for the slices of record, which include that of its spilled mutations.
 type pendingSlices struct {
-	source   *Source
-	state    *cluster.State
-	record   *cluster.Range
-	selected *selectedIdentities // It may be nil.
-}
-
-// selectedIdentities lets the streams of a view share one read of their identities.
-type selectedIdentities struct {
-	ids   []series.StreamID
-	mutex task.Mutex
-	// deltas is nil until a read has succeeded. It omits the other streams of the range.
-	deltas writebuffer.Deltas
+	source *Source
+	state  *cluster.State
+	record *cluster.Range
+	// These two let the streams of a view share reads. They are nil in a view of all streams, and batches also in that of one.
+	selected *selectedIdentities
+	batches  *sectionBatches
 }
 
 // openPendingSlices returns a reader for the streams of ids, or for all streams if ids is nil.
-func (s *Source) openPendingSlices(state *cluster.State, record *cluster.Range, ids []series.StreamID) tree.PendingMutations {
+func (s *Source) openPendingSlices(state *cluster.State, record *cluster.Range, ids []series.StreamID) pendingSlices {
 	pending := pendingSlices{source: s, state: state, record: record}
 	if len(ids) > 0 {
-		pending.selected = &selectedIdentities{ids: ids, mutex: s.Scheduler.NewMutex()}
+		pending.selected = &selectedIdentities{ids: ids, sharedRead: sharedRead{done: make(chan struct{})}}
+	}
+	if len(ids) > 1 {
+		pending.batches = s.newSectionBatches(ids)
 	}
 	return pending
 }
@@ -46,48 +41,53 @@ func (s *Source) openPendingSlices(state *cluster.State, record *cluster.Range, 
 func (p pendingSlices) ReadSection(
 	ctx context.Context, request tree.SectionRequest,
 ) ([]memtable.Delta, series.Interval, error) {
-	filter := &pb.SliceFilter{
-		Stream: request.ID[:], Interval: pb.NewInterval(request.Interval), IsBackward: request.IsBackward, MaxBytes: int64(request.MaxBytes),
+	if p.batches != nil {
+		if deltas, interval, err := p.takeFirstSection(ctx, request); err != nil || interval.Start < interval.End {
+			return deltas, interval, err
+		}
 	}
+	filter := group.PointFilter{Interval: request.Interval, IsBackward: request.IsBackward, MaxBytes: request.MaxBytes}
 	var deltas writebuffer.Deltas
 	var interval series.Interval
-	err := p.readSlices(ctx, func(ctx context.Context) (err error) {
-		deltas, interval, err = p.source.Slices.Filter(ctx, p.state, p.record, filter)
-		return err
+	var err error
+	admission.WaitForPeer(ctx, func() {
+		if request.ReserveMemory != nil {
+			if err = request.ReserveMemory(); err != nil {
+				return
+			}
+		}
+		err = p.readSlices(ctx, func(ctx context.Context) (err error) {
+			deltas, interval, err = p.source.Slices.Filter(ctx, p.state, p.record, []series.StreamID{request.ID}, filter)
+			return err
+		})
 	})
 	return deltas[request.ID], interval, err
 }
 
-func (p pendingSlices) ReadIdentities(ctx context.Context) (writebuffer.Deltas, error) {
-	selected := p.selected
-	if selected == nil {
-		return p.readIdentitiesBetween(ctx, uuid.Nil, uuid.Max)
-	}
-	if !selected.mutex.LockUnlessDone(ctx) {
-		return nil, ctx.Err()
-	}
-	defer selected.mutex.Unlock()
-	if selected.deltas == nil {
-		deltas, err := p.readIdentitiesBetween(ctx, slices.MinFunc(selected.ids, treeformat.CompareIDs), slices.MaxFunc(selected.ids, treeformat.CompareIDs))
-		if err != nil {
-			return nil, err
-		}
-		selected.deltas = writebuffer.Deltas{}
-		for _, id := range selected.ids {
-			if deltas[id] != nil {
-				selected.deltas[id] = slices.Clip(deltas[id]) // The callers append to it.
-			}
-		}
-	}
-	return selected.deltas, nil
+// sharedRead is a read that several streams of one view need.
+type sharedRead struct {
+	isStarted atomic.Bool
+	done      chan struct{}
+	err       error // It is valid once done is closed.
 }
 
-func (p pendingSlices) readIdentitiesBetween(ctx context.Context, first, last series.StreamID) (deltas writebuffer.Deltas, _ error) {
-	err := p.readSlices(ctx, func(ctx context.Context) (err error) {
-		deltas, err = p.source.Slices.ReadIdentities(ctx, p.state, p.record, first, last)
-		return err
-	})
-	return deltas, err
+// runOnce returns the result of the first call of read. The later callers hold no lock while they wait for their slots.
+func (r *sharedRead) runOnce(ctx context.Context, scheduler task.Scheduler, read func() error) error {
+	if wasStarted := r.isStarted.Swap(true); !wasStarted {
+		admission.WaitForPeer(ctx, func() {
+			defer close(r.done)
+			r.err = read()
+		})
+		return r.err
+	}
+	if task.TryReceive(r.done) {
+		return r.err
+	}
+	admission.Release(ctx)
+	if !scheduler.Wait(ctx, r.done) {
+		return ctx.Err()
+	}
+	return cmp.Or(r.err, admission.Yield(ctx))
 }
 
 // readSlices ends with a read barrier, because an answer needs one that follows each of its reads.
@@ -157,7 +157,7 @@ func SkipPending(pending tree.PendingMutations, position cluster.Position) tree.
 	if len(record.Pending) == 0 {
 		return nil
 	}
-	remaining.record, remaining.selected = record, nil
+	remaining.record, remaining.selected, remaining.batches = record, nil, nil
 	return remaining
 }
 

@@ -7,6 +7,7 @@ package readview
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -45,6 +46,10 @@ type Source struct {
 	Replayer    *replay.Replayer
 	// Slices is apart from the reader of Replayer, whose slow reads must not delay the hedges of queries.
 	Slices *group.SliceReader
+
+	identities identityCache
+	// batchBytes is the memory that the sectionBatches of all views have reserved.
+	batchBytes atomic.Int64
 }
 
 // Open returns one state for each element of indexes, and the function that releases them. A state has
@@ -58,10 +63,21 @@ func (s *Source) Open(ctx context.Context, indexes []uint32, selection map[uint3
 		return nil, nil, err
 	}
 	hold := s.Pins.NewHold(s.Journal.ID)
+	var batches []*sectionBatches
+	release := func() {
+		hold.Release()
+		for _, opened := range batches {
+			opened.releaseAll()
+		}
+	}
 	snapshots, err := s.Buffers.Read(writebuffer.Query{
 		Ranges: ranges, Streams: selection, OmitsPoints: selection == nil, GetState: hold.PinRange,
 		OpenPending: func(state *cluster.State, record *cluster.Range) tree.PendingMutations {
-			return s.openPendingSlices(state, record, selection[record.Index])
+			pending := s.openPendingSlices(state, record, selection[record.Index])
+			if pending.batches != nil {
+				batches = append(batches, pending.batches)
+			}
+			return pending
 		},
 		ConfirmOpen: func() error { return s.Writer.ConfirmOpen(ctx) },
 		WaitForUndo: func(done <-chan struct{}) error {
@@ -79,7 +95,7 @@ func (s *Source) Open(ctx context.Context, indexes []uint32, selection map[uint3
 	for position, index := range indexes {
 		states[position] = snapshots[index]
 	}
-	return states, hold.Release, nil
+	return states, release, nil
 }
 
 // ReadFlushed returns, for each of indexes, a record whose root holds every write acknowledged before the call.

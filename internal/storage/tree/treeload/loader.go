@@ -37,7 +37,7 @@ func (s *Storage) getCachedValue(blob *treeformat.Pointer) any {
 	if s.Cache == nil {
 		return nil
 	}
-	return s.Cache.getValue(blob)
+	return s.Cache.GetValue(*blob)
 }
 
 // ReadBlobs returns the checked bytes of each pointer, which can share memory.

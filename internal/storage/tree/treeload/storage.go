@@ -35,7 +35,7 @@ type Storage struct {
 
 func (s *Storage) PutCached(blob treeformat.Pointer, item CacheItem) {
 	if s.Cache != nil {
-		s.Cache.putItem(blob, item)
+		s.Cache.PutValue(blob, item.Value, int64(item.SizeBytes))
 	}
 }
 
@@ -45,4 +45,4 @@ func (s *Storage) IsCached(blob *treeformat.Pointer) bool {
 }
 
 // CachedBytes returns the approximate memory that the cache uses.
-func (s *Storage) CachedBytes() int64 { return s.Cache.getSizeBytes() }
+func (s *Storage) CachedBytes() int64 { return s.Cache.GetSizeBytes() }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
@@ -40,7 +39,6 @@ func (s *StreamStore) PageDeferredDeltas(ctx context.Context, state RangeState, 
 
 // ReadIdentities implements PendingMutations.
 func (d *deferredSections) ReadIdentities(ctx context.Context) (map[series.StreamID][]memtable.Delta, error) {
-	ctx = admission.WithoutTask(ctx)
 	state, err := d.state.LoadIdentities(ctx)
 	if err == nil {
 		state, err = d.store.ResolveDeferredIdentities(ctx, state)
@@ -56,7 +54,7 @@ func (d *deferredSections) ReadSection(ctx context.Context, request SectionReque
 			return nil, interval, err
 		}
 	}
-	loader := d.store.NewLoader(admission.WithoutTask(ctx))
+	loader := d.store.NewLoader(ctx)
 	for index := range d.blobs {
 		if request.IsBackward { // The latest points are probably in the last blobs, which then narrow the interval.
 			index = len(d.blobs) - 1 - index

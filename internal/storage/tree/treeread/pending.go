@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -24,7 +23,7 @@ const (
 // ErrPendingReplayed means that a RangeState has become unreadable, because a newer root has its pending mutations.
 var ErrPendingReplayed = series.Errorf(series.CodeUnavailable, "the inherited mutations were replayed during the query")
 
-// PendingMutations reads mutations of a range that are neither in its tree nor in memory.
+// PendingMutations reads mutations of a range that are neither in its tree nor in memory. Its methods give up the slot of an admission.Task while they wait.
 type PendingMutations interface {
 	// ReadSection returns the deltas of a stream, oldest first. They are valid only in
 	// interval, which is a non-empty prefix of request.Interval, or a suffix if request.IsBackward.
@@ -40,15 +39,25 @@ type SectionRequest struct {
 	Interval   series.Interval
 	IsBackward bool
 	MaxBytes   int
+	// ReserveMemory, unless nil, must succeed before a read whose memory the PendingMutations does not bound itself. It can wait.
+	ReserveMemory func() error
+}
+
+// SectionLimits bounds the memory of the pending mutations of one reader.
+type SectionLimits struct {
+	// MaxBytes is about the most that it loads at a time.
+	MaxBytes int
+	// ReserveMemory is that of each SectionRequest.
+	ReserveMemory func() error
 }
 
 // pendingStream is a stream of a RangeState with pending mutations.
 type pendingStream struct {
-	store           *StreamStore
-	state           RangeState
-	id              series.StreamID
-	maxSectionBytes int
-	prefetched      frontier
+	store      *StreamStore
+	state      RangeState
+	id         series.StreamID
+	limits     SectionLimits
+	prefetched frontier
 	// lastSection serves the many short traversals of one query.
 	lastSection atomic.Pointer[section]
 }
@@ -62,16 +71,23 @@ type section struct {
 func (s *StreamStore) openPendingStream(state RangeState, id series.StreamID, maxSectionBytes int, prefetched frontier) *Reader {
 	reader := s.OpenEmptyStream()
 	reader.ID = id
-	reader.pending = &pendingStream{store: s, state: state, id: id, maxSectionBytes: maxSectionBytes, prefetched: prefetched}
+	reader.pending = &pendingStream{store: s, state: state, id: id, limits: SectionLimits{MaxBytes: maxSectionBytes}, prefetched: prefetched}
 	return reader
 }
 
 // WithMaxSectionBytes returns a reader that loads up to about sizeBytes of pending mutations at a time.
 func (r *Reader) WithMaxSectionBytes(sizeBytes int) *Reader {
+	return r.WithSectionLimits(SectionLimits{MaxBytes: sizeBytes})
+}
+
+// WithSectionLimits returns a reader with other limits.
+func (r *Reader) WithSectionLimits(limits SectionLimits) *Reader {
 	if r.pending == nil {
 		return r
 	}
-	return r.Store.openPendingStream(r.pending.state, r.ID, sizeBytes, r.pending.prefetched)
+	limited := r.Store.openPendingStream(r.pending.state, r.ID, limits.MaxBytes, r.pending.prefetched)
+	limited.pending.limits = limits
+	return limited
 }
 
 // LoadIdentities returns a state without pending mutations that has the same streams, but not their points.
@@ -79,7 +95,7 @@ func (state RangeState) LoadIdentities(ctx context.Context) (_ RangeState, err e
 	if state.Pending == nil {
 		return state, nil
 	}
-	pending, err := state.readIdentities(ctx)
+	pending, err := state.Pending.ReadIdentities(ctx)
 	if err != nil {
 		return state, err
 	}
@@ -92,13 +108,8 @@ func (state RangeState) LoadIdentities(ctx context.Context) (_ RangeState, err e
 	return state, nil
 }
 
-func (state RangeState) readIdentities(ctx context.Context) (deltas map[series.StreamID][]memtable.Delta, err error) {
-	admission.WaitForIO(ctx, func() { deltas, err = state.Pending.ReadIdentities(ctx) })
-	return deltas, err
-}
-
 func (p *pendingStream) readMetadata(ctx context.Context) (series.Stream, error) {
-	pending, err := p.state.readIdentities(ctx)
+	pending, err := p.state.Pending.ReadIdentities(ctx)
 	if err != nil {
 		return series.Stream{}, err
 	}
@@ -115,12 +126,12 @@ func (p *pendingStream) readMetadata(ctx context.Context) (series.Stream, error)
 func (p *pendingStream) visitSections(
 	ctx context.Context, remaining series.Interval, isBackward bool, visit func(section) error,
 ) error {
-	request := SectionRequest{ID: p.id, IsBackward: isBackward, MaxBytes: firstForwardSectionBytes}
+	request := SectionRequest{ID: p.id, IsBackward: isBackward, MaxBytes: firstForwardSectionBytes, ReserveMemory: p.limits.ReserveMemory}
 	if isBackward {
 		request.MaxBytes = firstBackwardSectionBytes
 	}
 	for ; remaining.Start < remaining.End; request.MaxBytes *= sectionGrowth {
-		request.Interval, request.MaxBytes = remaining, min(request.MaxBytes, p.maxSectionBytes)
+		request.Interval, request.MaxBytes = remaining, min(request.MaxBytes, p.limits.MaxBytes)
 		next, err := p.loadSection(ctx, request)
 		if err != nil {
 			return err
@@ -149,7 +160,7 @@ func (p *pendingStream) loadSection(ctx context.Context, request SectionRequest)
 		return *last, nil
 	}
 	var deltas []memtable.Delta
-	admission.WaitForIO(ctx, func() { deltas, loaded.interval, err = p.state.Pending.ReadSection(ctx, request) })
+	deltas, loaded.interval, err = p.state.Pending.ReadSection(ctx, request)
 	if err != nil {
 		return loaded, err
 	}
