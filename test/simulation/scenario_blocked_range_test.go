@@ -5,8 +5,6 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // requireNewWrites requires an acknowledgement for every stream.
@@ -35,15 +33,14 @@ func TestScenarioUnreadableRangesSpill(t *testing.T) {
 }
 
 // After about 45 s, the workload deletes intervals that are old enough to be compared with the kept statistics.
-func TestKnownIssueDeletionOfUnreadablePointsStopsItsProducer(t *testing.T) {
-	const check = "writes continue behind a deletion that cannot be checked"
-	expectedfailure.RequireFailure(t, findScriptViolation(makeSpillSettings(), func(c *Cluster) {
+func TestScenarioWritesContinueBehindDeletionsOfUnreadablePoints(t *testing.T) {
+	runScript(t, makeSpillSettings(), func(c *Cluster) {
 		c.makeTreesUnreadable()
 		for _, restarted := range c.Nodes {
 			restarted.Crash(0)
 		}
 		c.Sleep(time.Minute)
-		c.requireNewWrites(check)
+		c.requireNewWrites("writes continue behind a deletion that cannot be checked")
 		c.Bucket.IsUnreadable = nil
-	}), check)
+	})
 }

@@ -51,7 +51,7 @@ var openAPIDocument []byte
 
 type api struct {
 	client         *client.Client
-	writers        map[writerClass]*client.Writer
+	writers        *sharedWriters
 	organizations  InfluxOrganizations
 	getClusterTime func() time.Time
 	requestWriters *semaphore.Weighted
@@ -66,7 +66,7 @@ type api struct {
 func Register(mux *http.ServeMux, c *client.Client, organizations InfluxOrganizations, getClusterTime func() time.Time) {
 	a := &api{
 		client: c, organizations: organizations, getClusterTime: getClusterTime,
-		writers:        newWriters(func() *client.Writer { return c.NewWriter(writerOptions) }),
+		writers:        newSharedWriters(func() *client.Writer { return c.NewWriter(writerOptions) }, c.DescribeDeclarations),
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory), subscriptionPool: budget.NewPool(task.System, subscriptionMemory),

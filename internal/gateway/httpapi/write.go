@@ -4,14 +4,12 @@ import (
 	"context"
 	"mime"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
-	"github.com/phasordb/phasordb/internal/platform/ownids"
 	"github.com/phasordb/phasordb/internal/platform/security"
 )
 
@@ -49,6 +47,7 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 	}
 	meter := &writeMeter{lease: lease}
 	var writer *client.Writer
+	var recordOutcome func(error)
 	var ack *client.Ack
 	err = confineWork(ctx, len(body), func(ctx context.Context) error {
 		meter.ctx = ctx
@@ -64,7 +63,7 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 			}
 			pointCount += len(run.Points.Times)
 		}
-		writer = a.selectWriter(lease.SizeBytes(), runs)
+		writer, recordOutcome = a.writers.selectWriter(ctx, lease.SizeBytes(), runs)
 		ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 		defer cancel()
 		ack, err = writer.Write(ctx, runs...)
@@ -77,32 +76,8 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 	if err = ack.Wait(ctx); err != nil {
 		writer.Cancel(ack) // Otherwise the write could replace one that its client makes after the error.
 	}
+	recordOutcome(err)
 	return pointCount, err
-}
-
-// writerClass identifies the requests that share a Writer, in which one can queue behind another.
-type writerClass struct {
-	// Nodes share their capacity among producers, so large requests have their own.
-	isLarge bool
-	// The owners of such streams may have to read stored names.
-	hasOwnIDs bool
-}
-
-func newWriters(newWriter func() *client.Writer) map[writerClass]*client.Writer {
-	writers := map[writerClass]*client.Writer{}
-	for _, isLarge := range []bool{false, true} {
-		for _, hasOwnIDs := range []bool{false, true} {
-			writers[writerClass{isLarge, hasOwnIDs}] = newWriter()
-		}
-	}
-	return writers
-}
-
-func (a *api) selectWriter(memoryBytes int64, runs []client.Run) *client.Writer {
-	return a.writers[writerClass{
-		isLarge:   memoryBytes > writeMemory.SmallBytes,
-		hasOwnIDs: slices.ContainsFunc(runs, func(run client.Run) bool { return !ownids.IsDerived(run.Stream) }),
-	}]
 }
 
 // confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it

@@ -12,28 +12,30 @@ import (
 // deletionMargin covers the time from the check of a deletion to its commit. No rollup is younger than series.MinRetention.
 const deletionMargin = series.MinRetention / 4
 
-// ListCheckedBounds returns the bounds of a deletion at now that can be within a rollup.
-func ListCheckedBounds(interval series.Interval, now time.Time) (bounds []int64) {
+// ListCheckedBounds returns the bounds of a deletion that can be within a rollup. latestTime must be the latest of the clocks of the node and its
+// journal group. The expiry clock covers the case that all of those are slow, because no rollup was made at a later time than it has shown.
+func (s *Service) ListCheckedBounds(interval series.Interval, latestTime int64) (bounds []int64) {
+	oldestUnchecked := max(latestTime, s.expiryClock.estimateTime()) + int64(deletionMargin-series.MinRetention)
 	for _, bound := range []int64{interval.Start, interval.End} {
-		if bound > series.MinTime && bound < now.Add(deletionMargin-series.MinRetention).UnixNano() && interval.Start < interval.End {
+		if bound > series.MinTime && bound < oldestUnchecked && interval.Start < interval.End {
 			bounds = append(bounds, bound)
 		}
 	}
 	return bounds
 }
 
-// CheckDeletion fails with series.CodeInvalid if a bound of the deletion of interval is within a kept window of a stream of the node, which the deletion
-// would remove whole. That includes a window whose points are due, because it can be stored before the deletion is flushed.
+// CheckDeletion fails with series.CodeInvalid if one of the bounds of a deletion is within a kept window of a stream of the node, which the deletion
+// would remove whole. That includes a window whose points are due at latestTime, because it can be stored before the deletion is flushed.
 // It calls open, which returns the present stream, only if that has rollups or a rule keeps statistics. Damage is left to the flush.
-func (s *Service) CheckDeletion(ctx context.Context, id series.StreamID, interval series.Interval, open func() (*tree.Reader, error)) error {
-	err := s.checkBounds(ctx, id, ListCheckedBounds(interval, s.Scheduler.Now()), open)
+func (s *Service) CheckDeletion(ctx context.Context, id series.StreamID, bounds []int64, latestTime int64, open func() (*tree.Reader, error)) error {
+	err := s.checkBounds(ctx, id, bounds, latestTime, open)
 	if series.HasCode(err, series.CodeDataLoss) || series.HasCode(err, series.CodeNotFound) {
 		return nil
 	}
 	return err
 }
 
-func (s *Service) checkBounds(ctx context.Context, id series.StreamID, bounds []int64, open func() (*tree.Reader, error)) error {
+func (s *Service) checkBounds(ctx context.Context, id series.StreamID, bounds []int64, latestTime int64, open func() (*tree.Reader, error)) error {
 	rules := Rules(s.ConfigStore.Snapshot().Settings.ListRetentionRules())
 	if !rules.keepsStatistics() {
 		if hasRollups, err := s.hasFlushedRollups(ctx, id); !hasRollups {
@@ -55,7 +57,7 @@ func (s *Service) checkBounds(ctx context.Context, id series.StreamID, bounds []
 		} else if kept != nil && kept.First < bound {
 			return newDividedWindowError(id, bound, expiry.Width)
 		}
-		if err := s.checkDuePoints(ctx, rules, reader, bound); err != nil {
+		if err := s.checkDuePoints(ctx, rules, reader, bound, latestTime); err != nil {
 			return err
 		}
 	}
@@ -73,9 +75,9 @@ func (s *Service) hasFlushedRollups(ctx context.Context, id series.StreamID) (bo
 }
 
 // checkDuePoints fails if the next step of the retention can put points on both sides of bound into one rollup.
-func (s *Service) checkDuePoints(ctx context.Context, rules Rules, reader *tree.Reader, bound int64) error {
+func (s *Service) checkDuePoints(ctx context.Context, rules Rules, reader *tree.Reader, bound, latestTime int64) error {
 	stream, err := reader.Stream(ctx)
-	now := s.Scheduler.Now().Add(deletionMargin).UnixNano()
+	now := latestTime + int64(deletionMargin)
 	cutoffs := rules.ComputeCutoffs(stream, nil, now)
 	if err != nil || cutoffs.Width == 0 || bound >= cutoffs.PointsBefore || bound < cutoffs.StatisticsBefore {
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -30,15 +31,28 @@ type expiryClock struct {
 	scheduler task.Scheduler
 	objects   objectstore.Store
 
-	// reading has one token, which guards the fields below.
+	// reading has one token, which a change of base requires.
 	reading task.Semaphore
-	// The clock was at baseTime, in Unix nanoseconds, at baseInstant. A baseTime of 0 is unknown.
-	baseTime    int64
-	baseInstant time.Time
+	base    atomic.Pointer[clockReading] // It is nil while the time is unknown.
+}
+
+// clockReading says that the clock was at time, in Unix nanoseconds, at instant.
+type clockReading struct {
+	time    int64
+	instant time.Time
 }
 
 func newExpiryClock(scheduler task.Scheduler, objects objectstore.Store) *expiryClock {
 	return &expiryClock{scheduler: scheduler, objects: objects, reading: scheduler.NewSemaphore(1)}
+}
+
+// estimateTime returns the time of the clock without a read of its objects, or 0 if that is unknown.
+func (c *expiryClock) estimateTime() int64 {
+	base := c.base.Load()
+	if base == nil {
+		return 0
+	}
+	return base.time + int64(c.scheduler.Since(base.instant))
 }
 
 // readTime returns the time of the clock, and keeps both of its objects current. The clock advances
@@ -58,21 +72,21 @@ func (c *expiryClock) readTime(ctx context.Context, wallTime int64, isConfirmed 
 	if err != nil {
 		return 0, err
 	}
-	now := c.scheduler.Now()
-	if c.baseTime != 0 {
-		c.baseTime += int64(now.Sub(c.baseInstant))
+	clockTime, isSet := max(c.estimateTime(), firstTime, secondTime), isConfirmed || !hasFirst && !hasSecond
+	if isSet {
+		clockTime = max(clockTime, wallTime)
 	}
-	c.baseTime, c.baseInstant = max(c.baseTime, firstTime, secondTime), now
-	if isConfirmed || !hasFirst && !hasSecond {
-		c.baseTime = max(c.baseTime, wallTime)
-	} else if c.baseTime-min(firstTime, secondTime) < int64(expiryClockInterval) {
-		return c.baseTime, nil
+	if clockTime != 0 {
+		c.base.Store(&clockReading{clockTime, c.scheduler.Now()})
 	}
-	data := wire.AppendChecksum(binary.LittleEndian.AppendUint64([]byte{expiryClockVersion}, uint64(c.baseTime)), 0)
+	if !isSet && clockTime-min(firstTime, secondTime) < int64(expiryClockInterval) {
+		return clockTime, nil
+	}
+	data := wire.AppendChecksum(binary.LittleEndian.AppendUint64([]byte{expiryClockVersion}, uint64(clockTime)), 0)
 	if err := c.objects.Put(ctx, expiryClockObject, data); err != nil {
 		return 0, err
 	}
-	return c.baseTime, c.objects.Put(ctx, expiryClockCopy, data)
+	return clockTime, c.objects.Put(ctx, expiryClockCopy, data)
 }
 
 // readStoredTime returns 0 for a missing or a damaged object.

@@ -153,10 +153,13 @@ func (s *session) checkNewRequests() {
 	}
 }
 
-// waitForClock precedes checkNewRequests.
+// waitForClock precedes checkNewRequests and the check of deletions.
 func (s *session) waitForClock(ctx context.Context, mayBlock bool) error {
 	ready := s.sequencer.config.ClockReady
-	if ready == nil || task.TryReceive(ready) || !slices.ContainsFunc(s.pending, func(pending pendingMutation) bool { return pending.request != nil }) {
+	needsClock := func(pending pendingMutation) bool {
+		return pending.request != nil || pending.mutation.Kind == pb.Mutation_KIND_DELETE_INTERVAL
+	}
+	if ready == nil || task.TryReceive(ready) || !slices.ContainsFunc(s.pending, needsClock) {
 		return nil
 	}
 	if !mayBlock {

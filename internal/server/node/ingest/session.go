@@ -61,6 +61,9 @@ type session struct {
 	// isAwaitingAudit means that the audit log may lack a pending mutation.
 	isAwaitingAudit bool
 
+	// deletionCheckFailedAt is the end of the last check of deletions that took deletionCheckTimeout.
+	deletionCheckFailedAt time.Time
+
 	layouts       map[uint64]*boundLayout
 	layoutMemory  *layoutMemory
 	layoutAccount layoutAccount
