@@ -12,7 +12,7 @@ plugins:
   # vtprotobuf generates code only for the types below and the types of their fields.
   # All other messages use the standard runtime, through internal/pb/message.go.
 
-  # Decoders that alias their input, for the write path and for replay.
+  # Decoders that alias their input, for the write path, for replay and for the scan of a replica's log.
   - local: [go, tool, protoc-gen-go-vtproto]
     out: internal/pb/.vtproto/alias
     opt: module=github.com/phasordb/phasordb/internal/pb,features=unmarshal_unsafe
@@ -25,6 +25,7 @@ plugins:
       - phasordb.v1.LoopProbe
       - phasordb.v1.RecordBody
       - phasordb.v1.RangeBlock
+      - phasordb.v1.ReplicationEntry
   # Decoders that copy their input, for queries, subscriptions, replay, repair and the records of the config store.
   - local: [go, tool, protoc-gen-go-vtproto]
     out: internal/pb/.vtproto/decode

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
@@ -33,7 +34,7 @@ func (r *Replica) interceptDiskOperation(operation memfs.Operation) error {
 	case "Size", "List", "FreeBytes":
 		return nil
 	case "ReadAt":
-		process.Sleep(ctx, c.loop.DrawDuration(0, 100*time.Microsecond))
+		process.Sleep(ctx, c.loop.DrawDuration(0, 100*time.Microsecond)+r.getLogReadTime(operation))
 		return nil
 	}
 	process.Sleep(ctx, c.drawLatency(20*time.Microsecond, 2*time.Millisecond))
@@ -58,6 +59,15 @@ func (r *Replica) interceptDiskOperation(operation memfs.Operation) error {
 		process.Sleep(ctx, 0) // It does not return in a dead process.
 	}
 	return errInjected
+}
+
+// getLogReadTime lets concurrent reads of the log share one disk.
+func (r *Replica) getLogReadTime(operation memfs.Operation) time.Duration {
+	if r.logByteReadTime == 0 || !sharedlog.IsLogFile(operation.Name) {
+		return 0
+	}
+	r.logReadsEnd = max(r.logReadsEnd, r.cluster.Now()) + r.logByteReadTime*time.Duration(operation.SizeBytes)
+	return r.logReadsEnd - r.cluster.Now()
 }
 
 // SlowDisk makes each fsync take a random part of what remains of duration.

@@ -43,6 +43,8 @@ type Replica struct {
 	slowUntil time.Duration
 	// Each fsync takes syncTime longer until syncTimeEnd.
 	syncTime, syncTimeEnd time.Duration
+	// Each byte that is read from the log takes logByteReadTime. The pending reads end at logReadsEnd.
+	logByteReadTime, logReadsEnd time.Duration
 	// diskFaultCountdown, if positive, is the number of disk operations up to the one that fails.
 	diskFaultCountdown int
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/storeset"
@@ -42,8 +44,9 @@ type Confirmation struct {
 	dependencies Dependencies
 	journal      cluster.JournalID
 	// previousLocations has the digests of the locations from which the store has just moved.
-	previousLocations []string
-	moves             map[*storeset.Member]*moveCheck
+	previousLocations  []string
+	moves              map[*storeset.Member]*moveCheck
+	isCheckingContents atomic.Bool
 
 	mutex       sync.Mutex
 	isConfirmed bool
@@ -53,6 +56,9 @@ type Confirmation struct {
 func NewConfirmation(dependencies Dependencies, journal cluster.JournalID) *Confirmation {
 	return &Confirmation{dependencies: dependencies, journal: journal, moves: map[*storeset.Member]*moveCheck{}}
 }
+
+// IsCheckingContents reports whether all other nodes have answered the running attempt.
+func (c *Confirmation) IsCheckingContents() bool { return c.isCheckingContents.Load() }
 
 // Answer is the reply to a FindProbe request. The caller must first wait until the
 // config store's snapshot shows request.OldestJournal as the oldest open journal.
@@ -88,8 +94,10 @@ func (c *Confirmation) findProbe(ctx context.Context, probe Probe, storeNames []
 	return err == nil, err
 }
 
-// Attempt returns nil once the object store is confirmed.
-func (c *Confirmation) Attempt(ctx context.Context) error {
+// Attempt returns nil once the object store is confirmed. timeout bounds the requests whose number does not depend on the ranges.
+func (c *Confirmation) Attempt(parent context.Context, timeout time.Duration) error {
+	ctx, cancel := c.dependencies.Scheduler.WithTimeout(parent, timeout)
+	defer cancel()
 	state := c.dependencies.ConfigStore.Snapshot()
 	// A finalization requires confirmed nodes, so it cannot end the rollback of a cluster whose store holds no chain.
 	if !state.Permits(cluster.FormatVersion5) {
@@ -110,6 +118,11 @@ func (c *Confirmation) Attempt(ctx context.Context) error {
 	case confirmedBy != 0:
 	case err == nil && isOldest:
 		confirmedBy = c.journal
+		c.isCheckingContents.Store(true)
+		defer c.isCheckingContents.Store(false)
+		// All flushes wait for this check, which reads every range, and whose progress a timeout discards.
+		ctx, cancel := c.dependencies.Scheduler.WithTimeout(parent, timeout+state.GetCheckpointDelay())
+		defer cancel()
 		if err := CheckContents(ctx, c.dependencies); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +38,7 @@ func TestMissingRootIsAcceptedOnlyAtTheLocationThatTheClusterUses(t *testing.T) 
 	confirmStore := func(storeURL string, objects objectstore.Store) error {
 		node := c.addNode(1, objects)
 		node.dependencies.Locations, node.dependencies.Stores = locations, c.makeStores(objects, DigestLocation(storeURL))
-		if err := node.Attempt(t.Context()); err != nil {
+		if err := node.Attempt(t.Context(), time.Minute); err != nil {
 			return err
 		}
 		return node.RecordLocation(t.Context())
@@ -93,7 +94,7 @@ func confirmIncompleteCopy(t *testing.T, copyURL, missingObject string, recorded
 		locations[DigestLocation(recorded)] = true
 	}
 	node.dependencies.Locations, node.dependencies.Stores = locations, c.makeStores(incomplete, DigestLocation(copyURL))
-	return node.Attempt(t.Context())
+	return node.Attempt(t.Context(), time.Minute)
 }
 
 func TestIncompleteCopy(t *testing.T) {

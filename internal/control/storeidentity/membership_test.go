@@ -3,6 +3,7 @@ package storeidentity
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +28,7 @@ func TestConfirmationRefusesExchangedStores(t *testing.T) {
 		return storeset.New(task.System, configStore, "", storeset.Config{Name: "north", Objects: first}, storeset.Config{Name: "south", Objects: second})
 	}
 	confirmStores := func(first, second *memory.Store) error {
-		return NewConfirmation(Dependencies{Scheduler: task.System, ConfigStore: configStore, Stores: openStores(first, second)}, 0).Attempt(t.Context())
+		return NewConfirmation(Dependencies{Scheduler: task.System, ConfigStore: configStore, Stores: openStores(first, second)}, 0).Attempt(t.Context(), time.Minute)
 	}
 	for joinNumber, member := range openStores(north, south).ListMembers() {
 		require.NoError(t, member.BeginMembership(t.Context(), configStore.state, uint64(joinNumber)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,11 +104,11 @@ func copyStore(t *testing.T, source objectstore.Store) objectstore.Store {
 func TestOnlyNodesOnTheStoreOfTheOldestAreConfirmed(t *testing.T) {
 	c, objects := newTestCluster(t)
 	oldest, same, onCopy := c.addNode(1, objects), c.addNode(2, objects), c.addNode(3, copyStore(t, objects))
-	require.ErrorIs(t, same.Attempt(t.Context()), ErrUnconfirmed)
-	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrUnconfirmed)
-	require.NoError(t, oldest.Attempt(t.Context()))
-	require.NoError(t, same.Attempt(t.Context()))
-	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrWrongStore)
+	require.ErrorIs(t, same.Attempt(t.Context(), time.Minute), ErrUnconfirmed)
+	require.ErrorIs(t, onCopy.Attempt(t.Context(), time.Minute), ErrUnconfirmed)
+	require.NoError(t, oldest.Attempt(t.Context(), time.Minute))
+	require.NoError(t, same.Attempt(t.Context(), time.Minute))
+	require.ErrorIs(t, onCopy.Attempt(t.Context(), time.Minute), ErrWrongStore)
 	for info, err := range objects.List(t.Context(), ProbePrefix) {
 		require.NoError(t, err)
 		t.Errorf("object %s remains", info.Name)
@@ -117,36 +118,36 @@ func TestOnlyNodesOnTheStoreOfTheOldestAreConfirmed(t *testing.T) {
 func TestNodeThatBecomesTheOldestDoesNotOverruleAConfirmedOne(t *testing.T) {
 	c, objects := newTestCluster(t)
 	first, onCopy, third := c.addNode(1, objects), c.addNode(2, copyStore(t, objects)), c.addNode(3, objects)
-	require.NoError(t, first.Attempt(t.Context()))
-	require.NoError(t, third.Attempt(t.Context()))
+	require.NoError(t, first.Attempt(t.Context(), time.Minute))
+	require.NoError(t, third.Attempt(t.Context(), time.Minute))
 	c.state.Journals[1].State = cluster.Sealing
-	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrWrongStore)
+	require.ErrorIs(t, onCopy.Attempt(t.Context(), time.Minute), ErrWrongStore)
 }
 
 func TestOldestNodeWaitsUntilASilentOneIsSealed(t *testing.T) {
 	c, objects := newTestCluster(t)
 	oldest := c.addNode(1, objects)
 	c.state.Journals[2] = &cluster.Journal{ID: 2, CreateRevision: 2}
-	require.ErrorIs(t, oldest.Attempt(t.Context()), ErrUnconfirmed)
+	require.ErrorIs(t, oldest.Attempt(t.Context(), time.Minute), ErrUnconfirmed)
 	c.state.Journals[2].State = cluster.Sealing
-	require.NoError(t, oldest.Attempt(t.Context()))
+	require.NoError(t, oldest.Attempt(t.Context(), time.Minute))
 }
 
 func TestLateAnswerOfASealedNodeConfirmsNothing(t *testing.T) {
 	c, objects := newTestCluster(t)
 	first, second := c.addNode(1, objects), c.addNode(2, objects)
-	require.NoError(t, first.Attempt(t.Context()))
+	require.NoError(t, first.Attempt(t.Context(), time.Minute))
 	c.afterAnswer = func() { c.state.Journals[1].State = cluster.Sealing }
-	require.ErrorIs(t, second.Attempt(t.Context()), ErrUnconfirmed)
+	require.ErrorIs(t, second.Attempt(t.Context(), time.Minute), ErrUnconfirmed)
 }
 
 func TestCopyIsAcceptedWithoutOtherNodesOnlyIfItHasTheLastFlush(t *testing.T) {
 	c, objects := newTestCluster(t)
 	outdated := copyStore(t, objects)
 	c.flush(t, objects)
-	require.ErrorIs(t, c.addNode(1, memory.New()).Attempt(t.Context()), ErrWrongStore)
-	require.ErrorIs(t, c.addNode(1, outdated).Attempt(t.Context()), ErrWrongStore)
-	require.NoError(t, c.addNode(1, copyStore(t, objects)).Attempt(t.Context()))
+	require.ErrorIs(t, c.addNode(1, memory.New()).Attempt(t.Context(), time.Minute), ErrWrongStore)
+	require.ErrorIs(t, c.addNode(1, outdated).Attempt(t.Context(), time.Minute), ErrWrongStore)
+	require.NoError(t, c.addNode(1, copyStore(t, objects)).Attempt(t.Context(), time.Minute))
 }
 
 func TestDamagedStoreIsAcceptedSoThatItCanBeRepaired(t *testing.T) {
@@ -169,8 +170,8 @@ func TestClusterThatWasOpenedFromACopyRefusesTheOriginalStore(t *testing.T) {
 	copied := copyStore(t, original)
 	c.state.Generation, c.state.Revision = 1, 1
 	require.NoError(t, checkpoint.Save(t.Context(), copied, c.state))
-	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
-	require.NoError(t, c.addNode(1, copied).Attempt(t.Context()))
+	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context(), time.Minute), ErrWrongStore)
+	require.NoError(t, c.addNode(1, copied).Attempt(t.Context(), time.Minute))
 }
 
 func TestStoreWithOnlyAFenceOfTheGenerationIsRefused(t *testing.T) {
@@ -178,15 +179,15 @@ func TestStoreWithOnlyAFenceOfTheGenerationIsRefused(t *testing.T) {
 	c.flush(t, original)
 	require.NoError(t, checkpoint.Fence(t.Context(), original, c.state.ClusterID, 1))
 	c.state.Generation, c.state.Revision = 1, 1
-	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
+	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context(), time.Minute), ErrWrongStore)
 }
 
 func TestOriginalStoreIsRefusedAfterAFlushToItsCopy(t *testing.T) {
 	c, original := newTestCluster(t)
 	copied := copyStore(t, original)
-	require.NoError(t, c.addNode(1, copied).Attempt(t.Context()))
+	require.NoError(t, c.addNode(1, copied).Attempt(t.Context(), time.Minute))
 	c.flush(t, copied)
-	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
+	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context(), time.Minute), ErrWrongStore)
 }
 
 func TestLostSnapshotIsRefusedAfterEveryWriterIsReplaced(t *testing.T) {

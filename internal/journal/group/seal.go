@@ -33,7 +33,7 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		seal, err = protocol.DecideSeal(excludedCount, replies)
 		return err
 	})
-	if err != nil || len(seal.Tail) == 0 {
+	if err != nil || (len(seal.Tail) == 0 && !seal.LacksVotes) {
 		return seal.End, err
 	}
 	makeTailRequest := func(replica cluster.ReplicaID) *pb.StoreTailRequest {

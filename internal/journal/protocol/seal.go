@@ -19,6 +19,9 @@ type Seal struct {
 	End uint64
 	// Tail has the records that must be copied to a majority before End is proposed to the config store.
 	Tail []*pb.Record
+	// LacksVotes is set if the end follows only from the replies of all members. Those can come from replicas that have not
+	// yet compared their records with the config store. A majority must then accept Tail, even if that is empty.
+	LacksVotes bool
 }
 
 // DecideSeal computes the end of a journal from the replies of its sealed
@@ -52,7 +55,8 @@ func DecideSeal(excludedCount int, replies []*pb.SealResponse) (Seal, error) {
 	if lostCount >= cluster.Majority(memberCount) {
 		return Seal{}, ErrPossibleLoss
 	}
-	if replyCount < majority || (voterCount < cluster.IntersectingQuorum(memberCount) && replyCount < memberCount) {
+	seal.LacksVotes = voterCount < cluster.IntersectingQuorum(memberCount)
+	if replyCount < majority || (seal.LacksVotes && replyCount < memberCount) {
 		return Seal{}, fmt.Errorf("%w: %d of %d replicas replied, and %d of them abstain after a restart",
 			ErrNoSealQuorum, replyCount, memberCount, replyCount-voterCount)
 	}

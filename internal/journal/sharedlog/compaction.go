@@ -49,14 +49,17 @@ func (l *Log) WriteCopies(messages []*pb.ReplicationEntry) (entries []Entry, _ e
 		l.mutex.Unlock()
 		salt, durableCount := l.drawSalt(), len(entries)
 		data = appendFileHeader(data[:0], salt)
+		var locations []recordLocation
 		for _, message := range messages[durableCount:] {
 			offset := len(data)
 			data = appendEntry(data, salt, message)
 			entries = append(entries, Entry{file, salt, int64(offset), int64(len(data) - offset - entryHeaderBytes)})
+			locations = append(locations, locateRecord(message, entries[len(entries)-1]))
 			if int64(len(data)) >= l.config.FileBytes {
 				break
 			}
 		}
+		data = appendSummary(data, salt, locations)
 		if err := vfs.PublishDurably(l.directory, file.name, data); err != nil {
 			l.Release(entries[:durableCount]...)
 			return nil, err

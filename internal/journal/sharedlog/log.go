@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -66,6 +67,8 @@ type Log struct {
 	salt      uint64
 	offset    int64
 	alignment int // Of the active file.
+	// locations has the entries of the active file, for its summary.
+	locations []recordLocation
 	sizeBytes atomic.Int64
 
 	mutex      sync.Mutex
@@ -87,11 +90,16 @@ func (l *Log) Append(messages []*pb.ReplicationEntry) ([]Entry, error) {
 			return nil, vfs.MarkDiskFull(err)
 		}
 	}
-	entries := l.encode(file, messages)
+	earlierCount := len(l.locations)
+	entries, summaryOffset := l.encode(file, messages)
 	_, err := l.handle.WriteAt(l.buffer, l.offset)
 	if err = vfs.MarkDiskFull(err); errors.Is(err, vfs.ErrDiskFull) {
 		err = cmp.Or(l.handle.Truncate(file.size), err) // Frees the space of a partial write.
 		l.cancelAppend(file, len(messages))
+		l.locations = l.locations[:earlierCount]
+		if summaryOffset < file.size {
+			l.offset = l.config.FileBytes // The summary may have been written, and would omit the later entries.
+		}
 	}
 	if err == nil {
 		err = l.handle.Sync()
@@ -123,15 +131,24 @@ func (l *Log) startFile(file *logFile) (err error) {
 		return err
 	}
 	l.salt, l.offset, l.alignment = l.drawSalt(), 0, l.handle.BypassCache()
+	l.locations = l.locations[:0]
 	return nil
 }
 
-// encode sets the buffer to the next write, with zeros up to the alignment.
-func (l *Log) encode(file *logFile, messages []*pb.ReplicationEntry) []Entry {
-	capacity := fileHeaderBytes + 2*l.alignment
-	for _, message := range messages {
-		capacity += entryHeaderBytes + message.SizeVT()
+// encode sets the buffer to the next write, with zeros up to the alignment. summaryOffset is math.MaxInt64 unless that write closes file.
+func (l *Log) encode(file *logFile, messages []*pb.ReplicationEntry) (entries []Entry, summaryOffset int64) {
+	end := max(l.offset, fileHeaderBytes)
+	entries = make([]Entry, len(messages))
+	for index, message := range messages {
+		entries[index] = Entry{file, l.salt, end, int64(message.SizeVT())}
+		l.locations = append(l.locations, locateRecord(message, entries[index]))
+		end += entryHeaderBytes + entries[index].SizeBytes
 	}
+	var summary []byte
+	if summaryOffset = math.MaxInt64; end+int64(getPadding(int(end-l.offset), l.alignment)) >= l.config.FileBytes {
+		summary, summaryOffset = appendSummary(nil, l.salt, l.locations), end
+	}
+	capacity := int(end-l.offset) + len(summary) + 2*l.alignment
 	if cap(l.buffer) < capacity {
 		l.buffer = make([]byte, 0, 2*capacity)
 	}
@@ -140,14 +157,12 @@ func (l *Log) encode(file *logFile, messages []*pb.ReplicationEntry) []Entry {
 	if l.offset == 0 {
 		l.buffer = appendFileHeader(l.buffer, l.salt)
 	}
-	entries := make([]Entry, len(messages))
-	for index, message := range messages {
-		offset := len(l.buffer)
+	for _, message := range messages {
 		l.buffer = appendEntry(l.buffer, l.salt, message)
-		entries[index] = Entry{file, l.salt, l.offset + int64(offset), int64(len(l.buffer) - offset - entryHeaderBytes)}
 	}
+	l.buffer = append(l.buffer, summary...)
 	l.buffer = append(l.buffer, make([]byte, getPadding(len(l.buffer), l.alignment))...)
-	return entries
+	return entries, summaryOffset
 }
 
 func getPadding(size, alignment int) int { return (alignment - size%alignment) % alignment }
@@ -182,7 +197,7 @@ func (l *Log) drawSalt() uint64 {
 	return l.config.Random.Uint64()
 }
 
-// cancelAppend reverts acquireFile. The next write has the same offset, unless file could not be opened.
+// cancelAppend reverts acquireFile. The next write has the same offset, unless file could not be opened or is closed.
 func (l *Log) cancelAppend(file *logFile, entryCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -30,7 +30,7 @@ func Open(directory vfs.FS, config Config, restore RestoreFunc) (*Log, error) {
 	}
 	l := &Log{directory: directory, config: config}
 	for _, name := range names {
-		if number, err := strconv.Atoi(strings.TrimPrefix(name, namePrefix)); err == nil && IsLogFile(name) {
+		if number, isLog := parseFileNumber(name); isLog {
 			l.nextNumber = max(l.nextNumber, number+1)
 			l.files = append(l.files, &logFile{name: name})
 		}
@@ -56,6 +56,11 @@ func Open(directory vfs.FS, config Config, restore RestoreFunc) (*Log, error) {
 	return l, err
 }
 
+func parseFileNumber(name string) (number int, isLog bool) {
+	number, err := strconv.Atoi(strings.TrimPrefix(name, namePrefix))
+	return number, err == nil && IsLogFile(name)
+}
+
 // CheckComplete returns an error while the log retains a file that Open could not read.
 func (l *Log) CheckComplete() error {
 	l.mutex.Lock()
@@ -78,20 +83,29 @@ func (l *Log) RemoveUnreadableFiles() (err error) {
 	return err
 }
 
+// openDurable opens a file whose reads return only what survives a power loss.
+func openDurable(directory vfs.FS, name string) (vfs.File, error) {
+	handle, err := directory.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	// After a process crash, entries may be only in the page cache.
+	if err = handle.Sync(); err == nil {
+		// If that process has failed to sync them, the kernel counts them as written, although the disk lacks them.
+		err = handle.DropCache()
+	}
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	return handle, nil
+}
+
 func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) error {
-	handle, err := l.directory.Open(file.name)
+	handle, err := openDurable(l.directory, file.name)
 	if err != nil {
 		return err
 	}
 	defer handle.Close()
-	// After a process crash, entries may be only in the page cache.
-	if err := handle.Sync(); err != nil {
-		return err
-	}
-	// If that process has failed to sync them, the kernel counts them as written, although the disk lacks them.
-	if err := handle.DropCache(); err != nil {
-		return err
-	}
 	data, err := vfs.ReadAll(handle, *buffer)
 	if errors.Is(err, syscall.EIO) {
 		file.readError = err
@@ -101,20 +115,26 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 		return err
 	}
 	*buffer = data
-	payloads, err := scanEntries(data)
-	if err != nil {
-		return err
-	}
-	file.size = int64(len(data))
-	l.sizeBytes.Add(file.size)
-	for _, payload := range payloads {
-		offset := cap(data) - cap(payload) - entryHeaderBytes // A payload is a slice of data.
-		entry := Entry{file, getSalt(data), int64(offset), int64(len(payload))}
-		message := new(pb.ReplicationEntry)
-		if pb.UnmarshalAliasing(payload, message) == nil && restore(message, entry) {
+	entryCount, err := visitEntries(file, data, func(message *pb.ReplicationEntry, entry Entry) {
+		if restore(message, entry) {
 			file.liveCount++
 		}
+	})
+	file.size = int64(len(data))
+	l.sizeBytes.Add(file.size)
+	file.hasReleasedEntry = file.liveCount < entryCount
+	return err
+}
+
+// visitEntries calls visit for each intact entry in data, the contents of file. visit must not retain message.
+func visitEntries(file *logFile, data []byte, visit func(message *pb.ReplicationEntry, entry Entry)) (entryCount int, _ error) {
+	payloads, err := scanEntries(data)
+	for _, payload := range payloads {
+		offset := cap(data) - cap(payload) - entryHeaderBytes // A payload is a slice of data.
+		message := new(pb.ReplicationEntry)
+		if pb.UnmarshalAliasing(payload, message) == nil {
+			visit(message, Entry{file, getSalt(data), int64(offset), int64(len(payload))})
+		}
 	}
-	file.hasReleasedEntry = file.liveCount < len(payloads)
-	return nil
+	return len(payloads), err
 }

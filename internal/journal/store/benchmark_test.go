@@ -55,3 +55,15 @@ func BenchmarkRecoverGibibyteLog(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func BenchmarkReadTailsOfGibibyteLog(b *testing.B) {
+	directory, err := vfs.OpenDirectory(b.TempDir())
+	require.NoError(b, err)
+	defer directory.Close()
+	config := store.Config{LogFileBytes: 16 << 20, Random: rand.New(rand.NewPCG(1, 1))}
+	writeFleetLog(b, directory, config, 1<<30+8<<20)
+	for b.Loop() {
+		_, err := sharedlog.ReadTails(directory, sharedlog.Config{FileBytes: config.LogFileBytes, Scheduler: task.System})
+		require.NoError(b, err)
+	}
+}

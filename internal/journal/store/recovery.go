@@ -33,11 +33,17 @@ type journalDigest struct {
 }
 
 // Recover reads a disk that no Store has open. Damaged data is skipped, and is then missing until repair.
-// The replica counts in no quorum meanwhile, so it reads the log once, and decodes and copies little of it.
+// The replica counts in no commit meanwhile, so it reads the log once, and decodes and copies little of it.
 func Recover(directory vfs.FS, config Config) (*Recovery, error) {
+	return RecoverTailsFirst(directory, config, nil)
+}
+
+// RecoverTailsFirst is Recover. Before it scans the log, it calls publish, unless that is nil or a file is unreadable.
+func RecoverTailsFirst(directory vfs.FS, config Config, publish func(Tails)) (*Recovery, error) {
 	r := &Recovery{store: newStore(directory, config), coverage: map[*journal]map[cluster.RangeEpoch]bool{}, coveredDigests: map[journalDigest]bool{}}
 	// After a process crash, a rename may be only in the page cache.
-	steps := []func() error{directory.SyncDirectory, r.restoreFreed, r.restoreSegments, r.restoreLog, r.loadTails, r.store.updateQuota}
+	publishTails := func() error { return r.publishTails(publish) }
+	steps := []func() error{directory.SyncDirectory, r.restoreFreed, r.restoreSegments, publishTails, r.restoreLog, r.loadTails, r.store.updateQuota}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("recover replica %v: %w", config.ID, err)
@@ -59,6 +65,9 @@ func (r *Recovery) OpenStore(diskID uint64, state *cluster.State) *Store {
 	s.ApplyState(state)
 	return s
 }
+
+// GetLogBytes returns the size of the log.
+func (r *Recovery) GetLogBytes() int64 { return r.store.log.SizeBytes() }
 
 func (r *Recovery) getJournal(id cluster.JournalID) *journal { return r.store.getJournal(id, 0) }
 

@@ -9,12 +9,16 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-func (r *Recovery) restoreLog() (err error) {
+func (r *Recovery) makeLogConfig() sharedlog.Config {
 	config := r.store.config
-	r.store.log, err = sharedlog.Open(r.store.directory, sharedlog.Config{
+	return sharedlog.Config{
 		FileBytes:     min(config.LogFileBytes, max(config.QuotaBytes, minDirectoryBytes)/logFileDivisor),
 		MaxSpareBytes: min(maxSpareLogBytes, config.QuotaBytes/8), Random: config.Random, Scheduler: config.Scheduler,
-	}, r.restoreRecord)
+	}
+}
+
+func (r *Recovery) restoreLog() (err error) {
+	r.store.log, err = sharedlog.Open(r.store.directory, r.makeLogConfig(), r.restoreRecord)
 	return err
 }
 

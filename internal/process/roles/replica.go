@@ -34,6 +34,9 @@ func RunReplica(ctx context.Context, env *server.Environment, dataDirectory stri
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Directory: directory,
 	}, config)
 	env.Mux.Handle(pbconnect.NewRestoreServiceHandler(component, transport.HandlerOptions()))
+	// A seal is answered before the replica is ready, and has no entry in the audit log.
+	_, journalHandler := pbconnect.NewJournalServiceHandler(journalService{component}, transport.HandlerOptions())
+	env.Mux.Handle(pbconnect.JournalServiceSealProcedure, journalHandler)
 	appends := transport.FramedHandler(func(_ context.Context, conn *transport.Conn) {
 		conn.UseGate()
 		conn.EnlargeReceiveWindow()

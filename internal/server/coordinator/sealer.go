@@ -18,9 +18,11 @@ const (
 	beginSealTimeout = 2 * time.Second
 	// A journal is marked if its replicas take directSealTimeout, so that the other coordinators seal it too.
 	// That repeats the transfer of its tail, so each other running seal, which shares the network, adds sharedSealTime.
-	directSealTimeout    = 250 * time.Millisecond
-	sharedSealTime       = 20 * time.Millisecond
+	directSealTimeout = 250 * time.Millisecond
+	sharedSealTime    = 20 * time.Millisecond
+	// After a start of all servers, every journal can be blocked. The delay for each bounds the calls to the replicas that start.
 	sealRetryDelay       = 50 * time.Millisecond
+	retryDelayPerSeal    = time.Millisecond
 	sealAttemptsPerError = 100
 )
 
@@ -203,6 +205,6 @@ func (s *sealer) finishSeal(ctx context.Context, id cluster.JournalID) {
 		if attempt%sealAttemptsPerError == 0 {
 			slog.Error("a seal is blocked", "node", journal.Node, "journal", id, "error", err)
 		}
-		s.scheduler.Sleep(ctx, sealRetryDelay)
+		s.scheduler.Sleep(ctx, sealRetryDelay+retryDelayPerSeal*time.Duration(len(listSealingJournals(state))-1))
 	}
 }

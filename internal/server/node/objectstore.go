@@ -120,9 +120,7 @@ func (n *Node) checkObjectStore(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	ctx, cancel := n.scheduler.WithTimeout(ctx, earlyProbeTimeout)
-	defer cancel()
-	err := storeidentity.NewConfirmation(n.identity, 0).Attempt(ctx)
+	err := storeidentity.NewConfirmation(n.identity, 0).Attempt(ctx, earlyProbeTimeout)
 	if errors.Is(err, storeidentity.ErrWrongStore) {
 		return err
 	}

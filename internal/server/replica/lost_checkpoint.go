@@ -5,6 +5,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 // registerWithCheckpoint is commitRegistration for a disk whose valid checkpoint is saved, or nil.
@@ -16,19 +17,24 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 	if err != nil {
 		return nil, err
 	}
-	freeingState := &cluster.State{Generation: freed.FreedBy.GetGeneration(), Revision: freed.FreedBy.GetRevision()}
-	// A restore has already compared the spans of earlier generations with its state.
 	loaded := r.configStore.Snapshot()
-	isOfThisGeneration := freed.FreedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
-	hasUnverifiedSpans := isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
-	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans || r.isOutdatedCopy(saved, loaded))
-	registration.IsReverted = !hasUnverifiedSpans && loaded.Replicas[r.config.ID].HasSavedStartAfter(saved)
+	isUnverified := hasUnverifiedSpans(freed.FreedBy, saved, loaded)
+	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || isUnverified || r.isOutdatedCopy(saved, loaded))
+	registration.IsReverted = !isUnverified && loaded.Replicas[r.config.ID].HasSavedStartAfter(saved)
 	state, err := r.commitRegistration(ctx, registration)
-	if err != nil || !hasUnverifiedSpans {
+	if err != nil || !isUnverified {
 		return state, err
 	}
 	r.recovery = nil // It has the spans.
 	return state, store.ForgetFreedSpans(r.directory)
+}
+
+// hasUnverifiedSpans reports whether the disk has freed spans by a later state than its checkpoint saved, which may be nil.
+func hasUnverifiedSpans(freedBy *pb.StateVersion, saved, loaded *cluster.State) bool {
+	freeingState := &cluster.State{Generation: freedBy.GetGeneration(), Revision: freedBy.GetRevision()}
+	// A restore has already compared the spans of earlier generations with its state.
+	isOfThisGeneration := freedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
+	return isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
 }
 
 // isOutdatedCopy reports whether the member has started with another copy of this disk since its checkpoint saved.

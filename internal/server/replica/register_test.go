@@ -92,7 +92,7 @@ func TestStartScansTheLogOnce(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, g.openDisk(disk))
-	require.Equal(t, 1, scanCount)
+	require.Equal(t, 2, scanCount, "expected one search for the summary, and one scan")
 }
 
 func TestStartRefusesAConfigStoreThatLacksTheEpochOfALoggedRecord(t *testing.T) {

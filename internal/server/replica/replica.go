@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -71,7 +72,7 @@ type Dependencies struct {
 	Directory   vfs.FS
 }
 
-// Replica implements peer.Replica. Until it is ready, it serves only InspectDisk.
+// Replica implements peer.Replica. Until it is ready, it serves only InspectDisk, and some seals: see sealEarly.
 type Replica struct {
 	config      Config
 	scheduler   task.Scheduler
@@ -84,10 +85,14 @@ type Replica struct {
 	syncs       syncPacer
 	// readerStateMutex lets only one reader call applyState, which can wait for the disk.
 	readerStateMutex task.Mutex
-	// inspectionMutex keeps InspectDisk from reading the disk once isLoaded is set.
+	// inspectionMutex keeps InspectDisk from reading the disk during recoverEarly, and once isLoaded is set.
 	inspectionMutex task.Mutex
 	isLoaded        bool
 	recovery        *store.Recovery
+	recoveryError   error
+	// earlyTails is set from the reading of the disk's tails until the replica is ready, and loaded once the config store has a state.
+	earlyTails atomic.Pointer[earlyTails]
+	loaded     atomic.Pointer[cluster.State]
 
 	// The remaining fields are set before ready is closed.
 	ready      chan struct{}
@@ -134,6 +139,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	}
 	r.startTasks(admission.WithController(ctx, admission.SelectController(ctx, r.scheduler)))
 	close(r.ready)
+	r.earlyTails.Store(nil)
+	r.loaded.Store(nil)
 	r.scheduler.Wait(ctx, nil)
 	// If the config store went backward, the next start must refuse it, and an older checkpoint may not show that.
 	r.saveCheckpoint()
@@ -146,12 +153,12 @@ func (r *Replica) makeStoreConfig() store.Config {
 		Random: r.scheduler.Random(), Scheduler: r.scheduler, BeforeDelete: r.checkpoints.save, BeforeWrite: r.checkpoints.saveDeferred}
 }
 
-// recoverDisk reads the disk at its first call, which must follow loadConfigStore.
-func (r *Replica) recoverDisk() (_ *store.Recovery, err error) {
-	if r.recovery == nil {
-		r.recovery, err = store.Recover(r.directory, r.makeStoreConfig())
+// recoverDisk reads the disk, unless that has been done. It must follow loadConfigStore.
+func (r *Replica) recoverDisk() (*store.Recovery, error) {
+	if r.recovery == nil && r.recoveryError == nil {
+		r.recovery, r.recoveryError = store.Recover(r.directory, r.makeStoreConfig())
 	}
-	return r.recovery, err
+	return r.recovery, r.recoveryError
 }
 
 func (r *Replica) listStoredJournals() ([]*pb.JournalInventory, error) {
@@ -163,6 +170,11 @@ func (r *Replica) listStoredJournals() ([]*pb.JournalInventory, error) {
 }
 
 func (r *Replica) openStore(ctx context.Context) error {
+	r.inspectionMutex.Lock()
+	r.scheduler.Go(func() {
+		defer r.inspectionMutex.Unlock()
+		r.recoverEarly()
+	})
 	if err := r.loadConfigStore(ctx); err != nil {
 		return err
 	}

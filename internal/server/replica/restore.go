@@ -25,6 +25,11 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if r.isLoaded {
 		return nil, series.Errorf(series.CodeUnavailable, "replica %v has not restarted since the restore began", r.config.ID)
 	}
+	if r.recoveryError != nil {
+		return nil, r.recoveryError
+	}
+	r.recovery = nil // The restore can add records.
+	r.earlyTails.Store(nil)
 	inventory := &pb.DiskInventory{Group: r.config.ID.Group, Member: uint32(r.config.ID.Member)}
 	if inventory.Checkpoint, err = readCheckpoint(r.directory); err != nil {
 		return nil, err
@@ -61,9 +66,12 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	return inventory, err
 }
 
-// loadConfigStore waits until the config store has a state, and no restore inspects the disk.
+// loadConfigStore waits until the config store has a state, and neither recoverEarly nor a restore reads the disk.
 func (r *Replica) loadConfigStore(ctx context.Context) error {
 	err := r.configStore.Load(ctx)
+	if err == nil {
+		r.loaded.Store(r.configStore.Snapshot())
+	}
 	r.inspectionMutex.Lock()
 	defer r.inspectionMutex.Unlock()
 	r.isLoaded = true

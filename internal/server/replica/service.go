@@ -31,6 +31,9 @@ func (r *Replica) checkRequest(receiver string, target *pb.ReplicaTarget) error 
 
 // Seal implements peer.Replica.
 func (r *Replica) Seal(_ context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
+	if response := r.sealEarly(request); response != nil {
+		return response, nil
+	}
 	if err := r.checkRequest(request.Replica, request.Target); err != nil {
 		return nil, err
 	}

@@ -19,10 +19,14 @@ type handle struct {
 // runOperation counts an operation, and calls perform with the disk locked
 // unless an error is injected or the handle is no longer valid.
 func (h *handle) runOperation(method, name string, perform func(*Disk) error) error {
+	return h.runSizedOperation(method, name, 0, perform)
+}
+
+func (h *handle) runSizedOperation(method, name string, sizeBytes int, perform func(*Disk) error) error {
 	disk := h.disk
 	disk.mutex.Lock()
 	disk.operationCount++
-	operation, inject := Operation{disk.operationCount, method, name}, disk.injectError
+	operation, inject := Operation{disk.operationCount, method, name, sizeBytes}, disk.injectError
 	disk.mutex.Unlock()
 	var err error
 	if inject != nil {
@@ -128,7 +132,7 @@ type file struct {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (readCount int, err error) {
-	err = f.runOperation("ReadAt", f.name, func(*Disk) error {
+	err = f.runSizedOperation("ReadAt", f.name, len(buffer), func(*Disk) error {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}

@@ -26,6 +26,8 @@ type Operation struct {
 	Method string
 	// Name is the name of the file, if the method has one.
 	Name string
+	// SizeBytes is the length of the buffer of ReadAt, and zero for other methods.
+	SizeBytes int
 }
 
 // Disk holds one directory, and outlives the processes that open it. It is safe

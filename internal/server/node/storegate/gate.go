@@ -93,10 +93,10 @@ func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited 
 	g.hasBegun.Store(true)
 	timeout, delay := minConfirmationTimeout, minConfirmationDelay
 	for isolatedCount := 0; isolatedCount < maxIsolatedAttempts; {
-		attemptContext, cancel := g.scheduler.WithTimeout(ctx, timeout)
-		err := g.confirmation.Attempt(attemptContext)
-		cancel()
+		startedAt := g.scheduler.Now()
+		err := g.confirmation.Attempt(ctx, timeout)
 		if err == nil {
+			slog.Info("confirmed the object store", "duration", g.scheduler.Since(startedAt).String(), "previous_error", *cmp.Or(g.lastError.Load(), new(error)))
 			recordResult(nil)
 			close(g.confirmed)
 			if err := g.confirmation.RecordLocation(ctx); err != nil && ctx.Err() == nil {
@@ -134,7 +134,8 @@ func (g *Gate) DescribePending() *pb.PendingConfirmation {
 	}
 	err := *cmp.Or(g.lastError.Load(), new(error))
 	pending := &pb.PendingConfirmation{AwaitsGroup: !g.hasBegun.Load(), AwaitsPeers: errors.Is(err, storeidentity.ErrUnconfirmed)}
-	if silent, hasSilentPeers := errors.AsType[*storeidentity.SilentPeersError](err); hasSilentPeers {
+	// A silent node is sealed, and that ends the running attempt. So none may count as silent that has since answered.
+	if silent, hasSilentPeers := errors.AsType[*storeidentity.SilentPeersError](err); hasSilentPeers && !g.confirmation.IsCheckingContents() {
 		for _, id := range silent.Journals {
 			pending.SilentJournals = append(pending.SilentJournals, uint64(id))
 		}
