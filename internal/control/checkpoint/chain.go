@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -19,6 +21,12 @@ import (
 
 // SuspensionMarker names the object that suspends the garbage collector until an operator deletes it.
 const SuspensionMarker = "clusters/config-restored"
+
+// These bound the wait of waitForSuccessor.
+const (
+	minSuccessorWait = 10 * time.Millisecond
+	maxSuccessorWait = 4 * time.Second
+)
 
 // Chain appends to the checkpoints of one object store. It is safe for concurrent use, also with the Chains of other processes.
 type Chain struct {
@@ -80,9 +88,12 @@ func (c *Chain) SaveIf(ctx context.Context, state *cluster.State, check func([]E
 // paused, so only a listing without a higher number shows that a link belongs to the chain. A head with the copies
 // of several writers needs a successor: if the conditional put is not atomic, one of them can still replace it.
 func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State, check func([]Entry) error) error {
-	var missingName string
-	for {
+	var missingName, createdName, awaitedName string
+	var createDuration time.Duration
+	for waitCount := 0; ; {
+		startTime := c.scheduler.Now()
 		entries, copies, err := listObjects(ctx, c.objects)
+		listDuration := c.scheduler.Since(startTime).Abs()
 		if err := cmp.Or(err, checkFence(entries, state)); err != nil {
 			return err
 		}
@@ -91,6 +102,13 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State, c
 			return err
 		}
 		head, isFound := FindHead(listed, state)
+		if len(head.copies) > 1 && head.Name != createdName && head.Name != awaitedName {
+			awaitedName, waitCount = head.Name, waitCount+1
+			if !c.waitForSuccessor(ctx, listDuration+max(createDuration, 2*listDuration), waitCount) {
+				return ctx.Err()
+			}
+			continue
+		}
 		next := state
 		if isFound {
 			saved, err := c.readHead(ctx, head)
@@ -116,13 +134,42 @@ func (c *Chain) appendUntilIncluded(ctx context.Context, state *cluster.State, c
 				return nil
 			}
 		}
+		if len(head.copies) > 1 {
+			next = c.includeNewestCopy(ctx, head, next)
+		}
 		if head.LinkNumber == 0 && !next.Permits(cluster.FormatVersion5) {
 			return Save(ctx, c.objects, next)
 		}
-		if err := c.createLink(ctx, next, head.LinkNumber+1); err != nil && !errors.Is(err, objectstore.ErrExists) {
+		startTime = c.scheduler.Now()
+		if err := c.createLink(ctx, next, head.LinkNumber+1); err == nil {
+			createdName = c.knownName
+		} else if !errors.Is(err, objectstore.ErrExists) {
 			return err
 		}
+		createDuration = c.scheduler.Since(startTime).Abs()
 	}
+}
+
+// includeNewestCopy returns the newest state among the competitors for head, if that descends from state. None of them then needs a further link.
+func (c *Chain) includeNewestCopy(ctx context.Context, head Entry, state *cluster.State) *cluster.State {
+	if head.Version.Revision <= state.Revision {
+		return state
+	}
+	newest, err := readObject(ctx, c.objects, slices.MaxFunc(head.copies, func(a, b objectstore.ObjectInfo) int { return cmp.Compare(a.Name, b.Name) }))
+	if err == nil {
+		newest, err = selectDescendant(newest, state)
+	}
+	if err != nil {
+		return state
+	}
+	return newest
+}
+
+// waitForSuccessor leaves the successor of a contested head to its writer, which needs about appendDuration. Otherwise all would contest that too.
+// The wait is random, and grows with waitCount, in case that writer is slower or has died.
+func (c *Chain) waitForSuccessor(ctx context.Context, appendDuration time.Duration, waitCount int) bool {
+	initial := min(max(2*appendDuration, minSuccessorWait), maxSuccessorWait)
+	return retry.Backoff{Initial: initial, Max: min(4*initial, maxSuccessorWait)}.Wait(ctx, c.scheduler, waitCount)
 }
 
 // suspendCollection precedes the replacement of an unreadable head. A link after the checkpointed revision of state can be from

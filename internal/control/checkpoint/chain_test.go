@@ -256,16 +256,24 @@ func TestConditionalPutThatIsNotAtomicReplacesNoAcceptedLink(t *testing.T) {
 	requireHead(t, objects, newWrittenState(1, 20))
 }
 
-// nonAtomicStore tests the condition of a put before it stores the object, and calls delay before each step.
-type nonAtomicStore struct {
+// delayedStore calls delay before each request.
+type delayedStore struct {
 	objectstore.Store
 	delay func()
 }
 
-func (s nonAtomicStore) Put(ctx context.Context, name string, data []byte) error {
+func (s delayedStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	s.delay()
+	return s.Store.PutIfAbsent(ctx, name, data)
+}
+
+func (s delayedStore) Put(ctx context.Context, name string, data []byte) error {
 	s.delay()
 	return s.Store.Put(ctx, name, data)
 }
+
+// nonAtomicStore tests the condition of a put, and stores the object after a further delay.
+type nonAtomicStore struct{ delayedStore }
 
 func (s nonAtomicStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	s.delay()
@@ -275,12 +283,12 @@ func (s nonAtomicStore) PutIfAbsent(ctx context.Context, name string, data []byt
 	return s.Put(ctx, name, data)
 }
 
-func (s nonAtomicStore) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+func (s delayedStore) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
 	s.delay()
 	return s.Store.List(ctx, prefix)
 }
 
-func (s nonAtomicStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+func (s delayedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	s.delay()
 	return s.Store.ReadAt(ctx, name, offset, length)
 }
@@ -298,7 +306,7 @@ func TestHeadDescendsFromEachAcceptedStateIfTheConditionalPutIsNotAtomic(t *test
 			for index, state := range states {
 				random := rand.New(rand.NewPCG(seed, uint64(index)))
 				delay := func() { time.Sleep(time.Duration(random.Int64N(int64(time.Second) << random.IntN(6)))) }
-				writers.Go(func() { saveErrors[index] = saveOnce(t, nonAtomicStore{objects, delay}, state) })
+				writers.Go(func() { saveErrors[index] = saveOnce(t, nonAtomicStore{delayedStore{objects, delay}}, state) })
 			}
 			writers.Wait()
 			require.Contains(t, saveErrors, nil, "seed %d", seed)
@@ -314,6 +322,27 @@ func TestHeadDescendsFromEachAcceptedStateIfTheConditionalPutIsNotAtomic(t *test
 					require.ErrorContains(t, saveErrors[index], "went backward", "seed %d", seed)
 				}
 			}
+		})
+	}
+}
+
+// Each request takes about 30 ms, so writers that react to one listing compete for the same link.
+func TestConcurrentWritersDoNotKeepContestingTheHead(t *testing.T) {
+	const writerCount, latency = 16, 30 * time.Millisecond
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			objects := memory.New()
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			var writers errgroup.Group
+			for index, revision := range rand.New(rand.NewPCG(seed, 0)).Perm(writerCount) {
+				random := rand.New(rand.NewPCG(seed, uint64(index)))
+				slow := delayedStore{objects, func() { time.Sleep(latency + time.Duration(random.Int64N(int64(latency/10)))) }}
+				writers.Go(func() error { return NewChain(task.System, slow).Save(ctx, newWrittenState(1, int64(1+revision))) })
+			}
+			require.NoError(t, writers.Wait(), "seed %d", seed)
+			require.LessOrEqual(t, listNames(t, objects)[0], formatLinkName(newTestState(1), 4), "seed %d", seed)
+			requireHead(t, objects, newWrittenState(1, writerCount))
 		})
 	}
 }
