@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 // expiryFixture has an hour that is three days old, and whose samples are a second apart.
@@ -59,6 +60,7 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("TaggedStatusStreamKeepsWords", f.testTaggedStatusStreamKeepsWords)
 	t.Run("MissingWordsWarn", f.testMissingWordsWarn)
 	t.Run("MissingWordsAmongOthers", f.testMissingWordsAmongOthers)
+	t.Run("KeptStatisticsReportConflicts", f.testKeptStatisticsReportConflicts)
 	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
 }
 
@@ -208,4 +210,26 @@ func (f *expiryFixture) testDeletionWithinAKeptWindow(t *testing.T) {
 	windows, err := f.client.Windows(t.Context(), voltage.ID, f.hour, time.Hour)
 	require.NoError(t, err)
 	require.EqualValues(t, 120, windows[0].Count)
+}
+
+// The second of three minutes has a conflict, and the third has two equal versions.
+func (f *expiryFixture) testKeptStatisticsReportConflicts(t *testing.T) {
+	minute := int64(time.Minute)
+	times := []int64{f.hour.Start, f.hour.Start + minute, f.hour.Start + 2*minute}
+	for _, prefix := range []string{"conflicting/a/", "conflicting/b::"} {
+		voltage := series.Named(prefix + "V")
+		clustertest.WriteRun(t, f.client, series.MakeRunID(1, 1), voltage.Name, times, []float64{1, 2, 3})
+		clustertest.WriteRun(t, f.client, series.MakeRunID(2, 2), voltage.Name, times[1:], []float64{9, 3})
+		f.setRule(t, newSummarizingRule(prefix))
+		f.waitForExpiry(t, voltage)
+		for interval, expectsWarning := range map[series.Interval]bool{
+			f.hour: true, {Start: times[1], End: times[2]}: true, {Start: times[0], End: times[1]}: false, {Start: times[2], End: f.hour.End}: false,
+		} {
+			for _, query := range []string{"windows?width=1m", "windows?width=1h", "aggregate?width=1m"} {
+				code, warnings, body := f.get("%s&stream=%s&start=%d&end=%d", query, voltage.Name, interval.Start, interval.End)
+				require.Equal(t, 200, code, body)
+				require.Equal(t, expectsWarning, strings.Contains(warnings+body, "conflicting values"), "%s of %s in %v", query, voltage.Name, interval)
+			}
+		}
+	}
 }

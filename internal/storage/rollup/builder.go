@@ -66,6 +66,8 @@ type Builder struct {
 	Flags *Flags
 	// AddsFlagDigests needs format version 6.
 	AddsFlagDigests bool
+	// ConflictTimes has the times at which runs have different values, in order. It must be empty before format version 6.
+	ConflictTimes []int64
 	// FindStored returns the first stored rollup that overlaps an interval, or nil.
 	FindStored func(series.Interval) (*Rollup, error)
 	Emit       func(*Rollup)
@@ -175,7 +177,9 @@ func (b *Builder) Finish() {
 		b.Expired = append(b.Expired, b.current.GetSpan())
 	}
 	if b.followsExpired = isExpired; b.stored == nil {
-		b.current.FullTurn = b.FullTurn
+		firstConflict, _ := slices.BinarySearch(b.ConflictTimes, b.current.First)
+		conflictCount, _ := slices.BinarySearch(b.ConflictTimes[firstConflict:], b.current.Last+1)
+		b.current.FullTurn, b.current.Conflicts = b.FullTurn, uint64(conflictCount)
 		b.current.HasStatus = b.Flags != nil && b.current.First < b.Flags.Span.End && b.current.Last >= b.Flags.Span.Start
 		if b.current.HasStatus && b.AddsFlagDigests {
 			b.current.FlagDigest = b.digestFlags(b.current.GetSpan())

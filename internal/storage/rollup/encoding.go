@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// formatVersion is the first byte of a block. No block of points starts with it.
-	formatVersion = 1
+	// The first byte of a block is plainVersion, or conflictsVersion if it ends with conflictColumns. No block of points starts with either.
+	plainVersion     = 1
+	conflictsVersion = 2
 	// MaxBlockRollups is the number of rollups that a block can have.
 	MaxBlockRollups = codec.MaxPoints
 )
@@ -53,7 +54,16 @@ var (
 			}
 		}},
 	}
+	conflictColumns = []column[Rollup]{newColumn(func(r *Rollup) *uint64 { return &r.Conflicts })}
 )
+
+// selectLastColumns returns the version that block must have, and the columns that only this version has.
+func selectLastColumns(block []byte) (version byte, _ []column[Rollup]) {
+	if len(block) > 0 && block[0] == conflictsVersion {
+		return conflictsVersion, conflictColumns
+	}
+	return plainVersion, nil
+}
 
 func convertFlag(isSet bool) float64 {
 	if isSet {
@@ -97,13 +107,19 @@ func Encode(rollups []Rollup) []byte {
 	for _, row := range t.rollups {
 		t.times, t.values = append(t.times, row.First-origin), append(t.values, float64(row.Last-row.First))
 	}
-	block := wire.AppendBytes(binary.LittleEndian.AppendUint64([]byte{formatVersion}, uint64(origin)), codec.Append(nil, t.times, t.values))
+	block := []byte{plainVersion}
+	if slices.ContainsFunc(rollups, func(row Rollup) bool { return row.Conflicts > 0 }) {
+		block[0] = conflictsVersion
+	}
+	_, lastColumns := selectLastColumns(block)
+	block = wire.AppendBytes(binary.LittleEndian.AppendUint64(block, uint64(origin)), codec.Append(nil, t.times, t.values))
 	for index := range t.times {
 		t.times[index] = series.MinTime + int64(index)
 	}
 	block = appendColumns(block, t, totalColumns, t.all)
 	block = appendColumns(block, t, rollupColumns, t.rollups)
-	return appendColumns(block, t, totalColumns, t.unflagged)
+	block = appendColumns(block, t, totalColumns, t.unflagged)
+	return appendColumns(block, t, lastColumns, t.rollups)
 }
 
 // appendColumns stores a column of zeros as an empty field.
@@ -125,7 +141,8 @@ func appendColumns[Row any](block []byte, t *table, columns []column[Row], rows 
 
 // Decode returns the rollups of block in the memory of reuse. An error has series.CodeDataLoss.
 func Decode(block []byte, reuse []Rollup) ([]Rollup, error) {
-	decoder := wire.NewDecoder(block, formatVersion)
+	version, lastColumns := selectLastColumns(block)
+	decoder := wire.NewDecoder(block, version)
 	origin := int64(decoder.ReadUint64())
 	times, spans, err := codec.Decode(decoder.ReadBytes(), nil, nil)
 	if err != nil {
@@ -142,8 +159,9 @@ func Decode(block []byte, reuse []Rollup) ([]Rollup, error) {
 	readColumns(decoder, t, rollupColumns, t.rollups)
 	t.selectUnflagged()
 	readColumns(decoder, t, totalColumns, t.unflagged)
+	readColumns(decoder, t, lastColumns, t.rollups)
 	for index, row := range t.rollups {
-		if row.Count == 0 || row.NonFinite > row.Count || row.Unflagged.Count > row.Count || row.Last < row.First || index > 0 && row.First <= rollups[index-1].Last {
+		if row.Count == 0 || max(row.NonFinite, row.Unflagged.Count, row.Conflicts) > row.Count || row.Last < row.First || index > 0 && row.First <= rollups[index-1].Last {
 			decoder.Failf("rollup %d is inconsistent: count=%d first=%d last=%d", index, row.Count, row.First, row.Last)
 		}
 		row.finish()
@@ -156,12 +174,13 @@ func Decode(block []byte, reuse []Rollup) ([]Rollup, error) {
 
 // MeasureBlock returns the length of the block that data starts with, or 0 if its first fields cannot be those of one.
 func MeasureBlock(data []byte) int {
-	if len(data) == 0 || data[0] != formatVersion {
+	version, lastColumns := selectLastColumns(data)
+	if len(data) == 0 || data[0] != version {
 		return 0
 	}
-	decoder := wire.NewDecoder(data, formatVersion)
+	decoder := wire.NewDecoder(data, version)
 	decoder.ReadUint64()
-	for range 1 + 2*len(totalColumns) + len(rollupColumns) {
+	for range 1 + 2*len(totalColumns) + len(rollupColumns) + len(lastColumns) {
 		decoder.ReadBytes()
 	}
 	if decoder.GetError() != nil {

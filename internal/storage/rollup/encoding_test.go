@@ -26,6 +26,16 @@ func buildFixture(t *testing.T) (rollups []Rollup) {
 	return rollups
 }
 
+func TestBlockWithConflicts(t *testing.T) {
+	expected := buildFixture(t)
+	expected[0].Conflicts = 2
+	block := Encode(expected)
+	require.Equal(t, len(block), MeasureBlock(append(block, 1, 2)))
+	actual, err := Decode(block, nil)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 func TestBlock(t *testing.T) {
 	expected := buildFixture(t)
 	require.Equal(t, []uint64{3, 2, 1, 1, 2, 0}, []uint64{expected[0].Count, expected[0].Unflagged.Count,

@@ -40,7 +40,7 @@ type ExpiryPolicy struct {
 	GetCutoffs func(series.Stream) Cutoffs
 	// ReadFlags returns the flagged times of each stream in an interval, or nil for one without status words.
 	ReadFlags func(context.Context, []series.Stream, series.Interval) ([]*rollup.Flags, error)
-	// AddsFlagDigests is that of rollup.Builder.
+	// AddsFlagDigests is that of rollup.Builder. Rollups then also count their conflicts, which needs the same format version.
 	AddsFlagDigests bool
 }
 
@@ -242,7 +242,13 @@ func (p *expiryPlanner) summarizeStream(ctx context.Context, stream *expiringStr
 	builder := &rollup.Builder{Width: stream.Width, FullTurn: angle.InferFullTurn(stream.Stream), Flags: flags, Emit: output.addRollup,
 		AddsFlagDigests: p.policy.AddsFlagDigests,
 		FindStored:      func(interval series.Interval) (*rollup.Rollup, error) { return reader.FindRollup(ctx, interval) }}
-	err := reader.Raw(ctx, stream.interval, builder.AddPoints)
+	var err error
+	if p.policy.AddsFlagDigests {
+		builder.ConflictTimes, err = reader.ListConflictTimes(ctx, stream.interval)
+	}
+	if err == nil {
+		err = reader.Raw(ctx, stream.interval, builder.AddPoints)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,8 @@ func (b *pageBuilder) addStatistics(ctx context.Context) error {
 		err := b.reserve(next.First, rollupBytes)
 		if err == nil {
 			rollups = append(rollups, *next)
+			b.page.HasConflicts = b.page.HasConflicts || next.Conflicts > 0
+			rollups[len(rollups)-1].Conflicts = 0 // A client of release 0.5.0 cannot decode that column.
 		}
 		return err
 	})

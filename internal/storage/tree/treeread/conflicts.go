@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
+	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
@@ -27,6 +29,13 @@ type conflictWatch struct {
 
 func (w *conflictWatch) addEntry(entry *treeformat.Entry) {
 	if w != nil && entry.Conflicts > 0 && entry.First >= w.interval.Start && entry.Last < w.interval.End {
+		w.isFound.Store(true)
+	}
+}
+
+// addRollups takes the summary of rollups that a query has used.
+func (w *conflictWatch) addRollups(used *summary.Summary) {
+	if w != nil && used.Conflicts > 0 {
 		w.isFound.Store(true)
 	}
 }
@@ -73,13 +82,46 @@ func hasConflictingEntry(entries []treeformat.Entry) bool {
 	return false
 }
 
-// HasConflicts reports whether runs have different values at a time in interval.
+// HasConflicts reports whether runs have different values at a time in interval, or had them in a rollup of WithRollups that overlaps it.
 func (r *Reader) HasConflicts(ctx context.Context, interval series.Interval) (bool, error) {
-	err := r.visitConflicts(ctx, interval, true, func(*Piece) error { return ErrStopped })
+	err := r.stopAtConflictingRollup(ctx, interval)
+	if err == nil {
+		err = r.visitConflicts(ctx, interval, true, func(*Piece) error { return ErrStopped })
+	}
 	if errors.Is(err, ErrStopped) {
 		return true, nil
 	}
 	return false, err
+}
+
+// stopAtConflictingRollup returns ErrStopped if there is one in interval.
+func (r *Reader) stopAtConflictingRollup(ctx context.Context, interval series.Interval) error {
+	if !hasConflictingEntry(r.rollups.GetRollups()) {
+		return nil
+	}
+	stopAtConflict := func(next *summary.Summary) error {
+		if next.Conflicts > 0 {
+			return ErrStopped
+		}
+		return nil
+	}
+	return r.traverseRollups(ctx, &rollupTraversal{
+		interval: interval, emitIntact: stopAtConflict, emit: func(next *rollup.Rollup) error { return stopAtConflict(&next.Summary) },
+		acceptsIntact: func(entry *treeformat.Entry) bool {
+			return entry.Conflicts == 0 || entry.First >= interval.Start && entry.Last < interval.End
+		},
+	})
+}
+
+// ListConflictTimes returns the times in interval at which runs have different values, in order.
+func (r *Reader) ListConflictTimes(ctx context.Context, interval series.Interval) (times []int64, _ error) {
+	err := r.visitConflicts(ctx, interval, false, func(next *Piece) error {
+		for versions := range next.Versions.Conflicts {
+			times = append(times, versions.Times[0])
+		}
+		return nil
+	})
+	return times, err
 }
 
 // Conflicts emits the conflicts in interval, in time order.

@@ -191,6 +191,7 @@ func (r *Reader) scanSummaries(ctx context.Context, interval series.Interval, wi
 		return err
 	}
 	err := r.visitRollupSummaries(ctx, interval, grid, func(added *summary.Summary) error {
+		r.conflicts.addRollups(added)
 		err := advanceTo(added.First)
 		total.Extend(added)
 		return err
