@@ -60,6 +60,8 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("TaggedStatusStreamKeepsWords", f.testTaggedStatusStreamKeepsWords)
 	t.Run("MissingWordsWarn", f.testMissingWordsWarn)
 	t.Run("MissingWordsAmongOthers", f.testMissingWordsAmongOthers)
+	t.Run("MissingWordsOfASparserStream", f.testMissingWordsOfASparserStream)
+	t.Run("ShiftedWordsInTheBuffer", f.testShiftedWordsInTheBuffer)
 	t.Run("KeptStatisticsReportConflicts", f.testKeptStatisticsReportConflicts)
 	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
 }
@@ -188,6 +190,47 @@ func (f *expiryFixture) testMissingWordsAmongOthers(t *testing.T) {
 		require.Equal(t, 200, code, body)
 		require.Contains(t, warnings, "has no status words", name)
 	}
+}
+
+// writeRegularZeros writes pointCount points that are 20 ms apart.
+func (f *expiryFixture) writeRegularZeros(t *testing.T, stream series.Stream, start int64, pointCount int) {
+	points := series.Points{Values: make([]float64, pointCount)}
+	for index := range pointCount {
+		points.Times = append(points.Times, start+int64(index)*int64(20*time.Millisecond))
+	}
+	require.NoError(t, f.writeRun(t.Context(), []series.Stream{stream}, points))
+}
+
+func (f *expiryFixture) fetchWindowWarnings(t *testing.T, stream series.Stream) string {
+	code, warnings, body := f.get("windows?width=1h&stream=%s&start=%d&end=%d", stream.Name, f.hour.Start, f.hour.End)
+	require.Equal(t, 200, code, body)
+	return warnings
+}
+
+// Each stream has 100,000 words, and lacks the first 50 samples.
+func (f *expiryFixture) testMissingWordsOfASparserStream(t *testing.T) {
+	for prefix, expires := range map[string]bool{"sparser/a/": false, "sparser/b::": false, "sparser/c/": true, "sparser/d::": true} {
+		status, voltage := series.Named(prefix+"status"), series.Named(prefix+"V")
+		f.writeRegularZeros(t, status, f.hour.Start, 100_000)
+		f.writeRegularZeros(t, voltage, f.hour.Start+int64(time.Second), 99_950)
+		if expires {
+			f.setRule(t, newSummarizingRule(prefix))
+			f.waitForExpiry(t, voltage)
+		}
+		require.NotContains(t, f.fetchWindowWarnings(t, voltage), "flagged", prefix)
+		deletedTime := f.hour.Start + int64(30*time.Second)
+		ack, err := f.writer.DeleteInterval(t.Context(), status, series.Interval{Start: deletedTime, End: deletedTime + 1})
+		require.NoError(t, err)
+		require.NoError(t, ack.Wait(t.Context()))
+		require.Contains(t, f.fetchWindowWarnings(t, voltage), "has no status words for at least 1 ", prefix)
+	}
+}
+
+func (f *expiryFixture) testShiftedWordsInTheBuffer(t *testing.T) {
+	voltage := series.Named("shifted/V")
+	f.writeRegularZeros(t, series.Named("shifted/status"), f.hour.Start, 10_000)
+	f.writeRegularZeros(t, voltage, f.hour.Start+1, 10_000)
+	require.Contains(t, f.fetchWindowWarnings(t, voltage), "has no status words")
 }
 
 func (f *expiryFixture) testDeletionWithinAKeptWindow(t *testing.T) {

@@ -3,86 +3,95 @@ package quantity
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
+	"time"
 
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
-)
-
-const (
-	// A query checks up to maxSingleChecks streams by themselves, and reads the times of one only up to maxComparedWords.
-	maxSingleChecks        = 64
-	maxComparedWords       = 1 << 16
-	singleCheckConcurrency = 8
 )
 
 // timeDigests has the number and the digest of the times of each stream in one interval.
 type timeDigests map[series.StreamID]summary.WindowDigest
 
-// countMissingWords returns how many samples of i have no word at least. If isExact is not set, only their times can tell whether there are any.
-func (d timeDigests) countMissingWords(i *input) (count uint64, isExact bool) {
-	samples, words := d[i.stream.ID], d[i.status.ID]
+// countMissingWords returns how many of samples have no word at least. If isDecided is not set, only their times can tell whether there are any.
+func countMissingWords(samples, words summary.WindowDigest) (count uint64, isDecided bool) {
 	switch {
 	case samples.Count > words.Count:
 		return samples.Count - words.Count, true
+	case samples.Count < words.Count:
+		return 0, samples.Count == 0
 	case samples.Digest == 0 || words.Digest == 0 || samples.Digest == words.Digest: // Expired points have no times.
 		return 0, true
-	case samples.Count == words.Count:
+	default:
 		return 1, true
 	}
-	return 0, words.Count > maxComparedWords
 }
 
 // findMissingWords returns a warning for each status stream that lacks the word of a sample of one of inputs, in the part of interval before
 // getEnd of that input, as during an import or after a deletion of words. Those samples count as unflagged.
-func (r Reader) findMissingWords(ctx context.Context, inputs []*input, interval series.Interval, getEnd func(*input) int64) (warnings []series.Warning, _ error) {
-	if interval.End = min(interval.End, findSharedEnd(inputs, getEnd)); interval.Start >= interval.End {
+func (r Reader) findMissingWords(ctx context.Context, inputs []*input, interval series.Interval, getEnd func(*input) int64) (warnings []series.Warning, err error) {
+	sharedEnd := findSharedEnd(inputs, getEnd)
+	if interval.End = min(interval.End, sharedEnd); interval.Start >= interval.End {
 		return nil, nil
 	}
-	statuses, digests := listStatusStreams(&Quantity{inputs: inputs}), timeDigests{}
-	ids := series.ListIDs(statuses)
+	search := newWordSearch(r, len(inputs))
 	if len(inputs) >= MinListedCount { // For fewer, one round trip is faster.
-		if err := r.fetchDigests(ctx, ids, interval, digests); err != nil {
+		hours := series.Interval{Start: rollup.AlignDown(interval.Start, int64(time.Hour)), End: min(rollup.AlignAfter(interval.End-1, int64(time.Hour)), sharedEnd)}
+		if inputs, err = r.selectDifferingInputs(ctx, inputs, hours); err != nil {
 			return nil, err
 		}
-		ids, inputs = nil, slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool { return i.fillsInterval(digests[i.status.ID].Count, interval) })
 	}
-	for _, input := range inputs {
-		ids = append(ids, input.stream.ID)
-	}
-	if err := r.fetchDigests(ctx, ids, interval, digests); err != nil {
-		return nil, err
-	}
-	missingCounts := map[series.StreamID]uint64{}
-	var undecided []*input
-	for _, input := range inputs {
-		count, isExact := digests.countMissingWords(input)
-		if (!isExact || count > 0 && getEnd(input) < interval.End) && len(undecided) < maxSingleChecks {
-			undecided = append(undecided, input)
-		} else {
-			missingCounts[input.status.ID] = max(missingCounts[input.status.ID], count)
-		}
-	}
-	counts := make([]uint64, len(undecided))
-	err := r.Source.GetScheduler().ForEach(ctx, len(undecided), singleCheckConcurrency, func(ctx context.Context, index int) (err error) {
-		counts[index], err = r.checkSingleInput(ctx, undecided[index], series.Interval{Start: interval.Start, End: min(interval.End, getEnd(undecided[index]))})
-		return err
-	})
+	digests, err := r.fetchDigests(ctx, inputs, interval)
 	if err != nil {
 		return nil, err
 	}
-	for index, input := range undecided {
-		missingCounts[input.status.ID] = max(missingCounts[input.status.ID], counts[index])
+	type comparisonKey struct {
+		statusID series.StreamID
+		samples  summary.WindowDigest
+		end      int64
 	}
-	for _, status := range statuses {
-		if count := missingCounts[status.ID]; count > 0 {
-			message := fmt.Sprintf("the result may include flagged samples: %s has no status words for at least %d of them", status.Name, count)
-			warnings = append(warnings, series.Warning{Code: series.WarningFlaggedSamples, Name: status.Name, Count: count, Message: message})
+	var undecided []wordComparison
+	isListed := map[comparisonKey]bool{}
+	for _, checked := range inputs {
+		samples, words, end := digests[checked.stream.ID], digests[checked.status.ID], min(interval.End, getEnd(checked))
+		key := comparisonKey{checked.status.ID, samples, end}
+		if count, isDecided := countMissingWords(samples, words); isDecided && (count == 0 || end == interval.End) {
+			search.missingCounts[checked] = count
+		} else if end > interval.Start && (samples.Digest == 0 || !isListed[key]) { // The channels of a device usually have the same times.
+			isListed[key] = true
+			undecided = append(undecided, wordComparison{
+				input: checked, interval: series.Interval{Start: interval.Start, End: end}, pointCount: samples.Count + words.Count,
+			})
 		}
 	}
-	return warnings, nil
+	if err := search.compareTimes(ctx, undecided); err != nil {
+		return nil, err
+	}
+	return listMissingWordWarnings(inputs, search), nil
+}
+
+func listMissingWordWarnings(inputs []*input, search *wordSearch) (warnings []series.Warning) {
+	missingCounts, unverifiedNames := map[series.StreamID]uint64{}, map[series.StreamID]string{}
+	for _, checked := range inputs {
+		missingCounts[checked.status.ID] = max(missingCounts[checked.status.ID], search.missingCounts[checked])
+		if search.isUnverified[checked] {
+			unverifiedNames[checked.status.ID] = checked.stream.Name
+		}
+	}
+	for _, status := range listStatusStreams(&Quantity{inputs: inputs}) {
+		warning := series.Warning{Code: series.WarningFlaggedSamples, Name: status.Name, Count: missingCounts[status.ID]}
+		if name, isUnverified := unverifiedNames[status.ID]; warning.Count > 0 {
+			warning.Message = fmt.Sprintf("the result may include flagged samples: %s has no status words for at least %d of them", status.Name, warning.Count)
+		} else if isUnverified {
+			warning.Message = fmt.Sprintf("the result may include flagged samples: %s has fewer samples than %s has words, "+
+				"and their times have expired or are too many to compare", name, status.Name)
+		} else {
+			continue
+		}
+		warnings = append(warnings, warning)
+	}
+	return warnings
 }
 
 // findSharedEnd returns the earliest end among the inputs that are within maxStatusLag of the latest, so that frames on their way need no single checks.
@@ -100,43 +109,34 @@ func findSharedEnd(inputs []*input, getEnd func(*input) int64) int64 {
 	return shared
 }
 
-// checkSingleInput returns how many samples of checked in interval have no word at least.
-func (r Reader) checkSingleInput(ctx context.Context, checked *input, interval series.Interval) (uint64, error) {
-	if interval.Start >= interval.End {
-		return 0, nil
+// selectDifferingInputs omits the inputs that have exactly the times of their words in hours. The digests of whole hours need no leaves.
+func (r Reader) selectDifferingInputs(ctx context.Context, inputs []*input, hours series.Interval) ([]*input, error) {
+	digests, err := r.fetchDigests(ctx, inputs, hours)
+	if series.HasCode(err, series.CodeInvalid) || series.HasCode(err, series.CodeDataLoss) { // Kept statistics or damage outside the queried interval.
+		return inputs, nil
 	}
-	ids, digests := []series.StreamID{checked.stream.ID, checked.status.ID}, timeDigests{}
-	err := r.fetchDigests(ctx, slices.Clone(ids), interval, digests)
-	count, isExact := digests.countMissingWords(checked)
-	if err != nil || isExact {
-		return count, err
-	}
-	for rows, err := range r.Source.Join(ctx, ids, interval, 0) {
-		if err != nil {
-			return 0, err
-		}
-		for _, hasWord := range rows.Columns[1].Present {
-			if !hasWord {
-				count++
-			}
-		}
-	}
-	return count, nil
+	return slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool {
+		samples := digests[i.stream.ID]
+		return samples.Count == 0 || samples.Digest != 0 && samples.Digest == digests[i.status.ID].Digest
+	}), err
 }
 
-// fillsInterval reports whether wordCount words cover all of interval at the tag rate of i. More words show that the tag is too low.
-func (i *input) fillsInterval(wordCount uint64, interval series.Interval) bool {
-	rateHz, err := strconv.ParseFloat(i.stream.Tags["rate"], 64)
-	return err == nil && rateHz > 0 && math.Abs(float64(wordCount)-rateHz*float64(uint64(interval.End-interval.Start))/1e9) < 1
+// listSampleAndWordIDs returns the distinct streams of inputs and their status streams.
+func listSampleAndWordIDs(inputs []*input) (ids []series.StreamID) {
+	for _, input := range inputs {
+		ids = append(ids, input.stream.ID, input.status.ID)
+	}
+	return compactIDs(ids)
 }
 
-// fetchDigests stores in digests that of each of ids, which can repeat.
-func (r Reader) fetchDigests(ctx context.Context, ids []series.StreamID, interval series.Interval, digests timeDigests) error {
-	if len(ids) == 0 {
-		return nil
+// fetchDigests returns those of inputs and of their status streams.
+func (r Reader) fetchDigests(ctx context.Context, inputs []*input, interval series.Interval) (timeDigests, error) {
+	if len(inputs) == 0 {
+		return timeDigests{}, nil
 	}
-	ids, grid := compactIDs(ids), CoverInterval(interval)
+	ids, grid := listSampleAndWordIDs(inputs), CoverInterval(interval)
 	windows, err := r.Source.DigestTimes(ctx, ids, grid.Interval, grid.Width)
+	digests := make(timeDigests, len(ids))
 	for index := range windows {
 		var total summary.WindowDigest
 		for position, window := range windows[index] {
@@ -147,5 +147,5 @@ func (r Reader) fetchDigests(ctx context.Context, ids []series.StreamID, interva
 		}
 		digests[ids[index]] = total
 	}
-	return err
+	return digests, err
 }

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -69,42 +71,108 @@ func TestWarningCountsSamplesWithoutWordsAndNoWordsWithoutSamples(t *testing.T) 
 	}
 }
 
-func TestKnownIssueMissingWordAmongManyOthers(t *testing.T) {
-	source, words := newEmptySource(1000), map[int64]float64{}
-	for index := range int64(maxComparedWords + 1) {
+// listWordWarnings queries streamCount streams with the tag rate and equal times.
+func listWordWarnings(t *testing.T, streamCount int, rate string, samples, words map[int64]float64) []series.Warning {
+	source := newEmptySource(1000)
+	source.addStream("status", nil, words)
+	quantities := make([]*Quantity, streamCount)
+	for index := range quantities {
+		name := fmt.Sprint("V", index)
+		source.addStream(name, map[string]string{"rate": rate}, samples)
+		quantities[index] = parseQuantity(t, source, strconv.Quote(name))
+	}
+	warnings, err := Reader{Source: source, StatusMask: series.BadStatusMask}.WaitForStatusWords(t.Context(), quantities, series.Interval{End: 4e9})
+	require.NoError(t, err)
+	return warnings
+}
+
+func TestMissingWordAmongManyOthersHasAWarning(t *testing.T) {
+	words := map[int64]float64{}
+	for index := range int64(1<<16 + 1) {
 		words[2*index] = 0
 	}
-	source.addStream("V", nil, map[int64]float64{0: 60, 1: 0})
-	source.addStream("status", nil, words)
+	require.Empty(t, listWordWarnings(t, 1, "", map[int64]float64{0: 60, 2: 0}, words))
+	warnings := listWordWarnings(t, 1, "", map[int64]float64{0: 60, 1: 0}, words)
+	require.Len(t, warnings, 1)
+	require.EqualValues(t, 1, warnings[0].Count)
+}
+
+func TestMissingWordOfTheLastOfManySparseStreamsHasAWarning(t *testing.T) {
+	source, quantities := newEmptySource(10), make([]*Quantity, 200)
+	for index := range quantities {
+		prefix := fmt.Sprint("pmu", index, "/")
+		source.addStream(prefix+"status", nil, map[int64]float64{0: 0, 2: 0, 4: 0})
+		source.addStream(prefix+"V", nil, map[int64]float64{0: 60, int64(2 + index/199): 60})
+		quantities[index] = parseQuantity(t, source, strconv.Quote(prefix+"V"))
+	}
+	warnings, err := Reader{Source: source, StatusMask: series.BadStatusMask}.WaitForStatusWords(t.Context(), quantities, series.Interval{End: 10})
+	require.NoError(t, err)
+	require.Len(t, warnings, 1)
+	require.Equal(t, "pmu199/status", warnings[0].Name)
+}
+
+// The samples have 1 Hz, and lack one word of four.
+func TestTooLowTagRateHidesNoMissingWordOfALargeSelection(t *testing.T) {
+	for _, rate := range []string{"0.5", "0.75"} {
+		samples, words := map[int64]float64{0: 60, 1e9: 60, 2e9: 60, 3e9: 0}, map[int64]float64{0: 0, 1e9: 0, 2e9: 0}
+		require.Len(t, listWordWarnings(t, MinListedCount, rate, samples, words), 1, "rate=%s", rate)
+	}
+}
+
+// halfRateSource has a word in each nanosecond, and half as many samples.
+type halfRateSource struct {
+	memorySource
+	requestCount *atomic.Int64
+}
+
+func (s halfRateSource) DigestTimes(_ context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error) {
+	s.requestCount.Add(1)
+	results, grid := make([][]summary.WindowDigest, len(ids)), WindowGrid{interval, width}
+	for index, id := range ids {
+		for start := interval.Start; start < interval.End; start = grid.findWindow(start).End {
+			count := uint64(grid.findWindow(start).End - start)
+			if id != series.IDFromName("status") {
+				count /= 2
+			}
+			results[index] = append(results[index], summary.WindowDigest{Start: start, Count: count, Digest: summary.TimeDigest(count)})
+		}
+	}
+	return results, nil
+}
+
+func TestSearchBeyondItsBudgetEndsWithAWarning(t *testing.T) {
+	source := halfRateSource{newEmptySource(10), new(atomic.Int64)}
+	source.addStream("V", nil, map[int64]float64{})
+	source.addStream("status", nil, map[int64]float64{})
 	reader, q := Reader{Source: source, StatusMask: series.BadStatusMask}, parseQuantity(t, source, `"V"`)
-	warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 4 * maxComparedWords})
+	warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 4e9})
+	require.NoError(t, err)
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0].Message, "too many to compare")
+	require.EqualValues(t, 2+divisionCount, source.requestCount.Load())
+}
+
+// expiredSource has no digests, like kept statistics.
+type expiredSource struct{ memorySource }
+
+func (s expiredSource) DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error) {
+	results, err := s.memorySource.DigestTimes(ctx, ids, interval, width)
+	for _, windows := range results {
+		for index := range windows {
+			windows[index].Digest = 0
+		}
+	}
+	return results, err
+}
+
+func TestKnownIssueEqualCountsWithoutDigests(t *testing.T) {
+	source := expiredSource{newEmptySource(10)}
+	source.addStream("V", nil, map[int64]float64{0: 60, 1: 0})
+	source.addStream("status", nil, map[int64]float64{0: 0, 2: 0})
+	reader, q := Reader{Source: source, StatusMask: series.BadStatusMask}, parseQuantity(t, source, `"V"`)
+	warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 10})
 	if require.NoError(t, err); len(warnings) == 0 {
 		err = errors.New("the sample without a word has no warning")
 	}
 	expectedfailure.RequireFailure(t, err, "has no warning")
-}
-
-// checkMissingWordWarning queries a large selection with the tag rate, whose samples have 1 Hz and lack one word of four.
-func checkMissingWordWarning(t *testing.T, rate string) error {
-	source := newEmptySource(10)
-	source.addStream("status", nil, map[int64]float64{0: 0, 1e9: 0, 2e9: 0})
-	quantities := make([]*Quantity, MinListedCount)
-	for index := range quantities {
-		name := fmt.Sprint("V", index)
-		source.addStream(name, map[string]string{"rate": rate}, map[int64]float64{0: 60, 1e9: 60, 2e9: 60, 3e9: 0})
-		quantities[index] = parseQuantity(t, source, strconv.Quote(name))
-	}
-	warnings, err := Reader{Source: source, StatusMask: series.BadStatusMask}.WaitForStatusWords(t.Context(), quantities, series.Interval{End: 4e9})
-	if require.NoError(t, err); len(warnings) != 1 {
-		return errors.New("the sample without a word has no warning")
-	}
-	return nil
-}
-
-func TestTooLowTagRateHidesNoMissingWordOfALargeSelection(t *testing.T) {
-	require.NoError(t, checkMissingWordWarning(t, "0.5"))
-}
-
-func TestKnownIssueWordsMatchATooLowTagRate(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkMissingWordWarning(t, "0.75"), "has no warning")
 }

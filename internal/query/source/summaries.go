@@ -37,7 +37,9 @@ func (r Reader) EstimateWindows(ctx context.Context, ids []series.StreamID, inte
 }
 
 // DigestTimes returns the digest of each window that has points, for each of ids. A node of release 0.4.0 returns none.
+// It calls no observer, because interval can exceed that of a result.
 func (r Reader) DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error) {
+	r.ObserveConflict, r.ObserveExpiry = nil, nil
 	query := r.WithArithmeticMeans().NewWindowQuery(width)
 	query.GetWindows().OnlyTimeDigests = true
 	return CollectParts(ConvertPages(r.ScanPages(ctx, query, ids, interval), func(page *pb.Page) (windows []summary.WindowDigest, _ error) {

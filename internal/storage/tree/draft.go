@@ -103,7 +103,7 @@ func (w draftWriter) appendBlobs(blobs []newBlob, subtree *draft, height uint8) 
 	}
 	data, shape := subtree.block, &w.uploader.store.Shape
 	if height == 0 && w.writesIndex {
-		subtree.TimeDigest = w.uploader.digests.computeLeafDigest(&subtree.Summary, data)
+		subtree.TimeDigest = w.uploader.digests.ComputeLeafDigest(&subtree.Summary, data)
 		subtree.Sections = computeLeafSections(shape, treeread.Part{Entry: &subtree.Entry, Block: data})
 	} else if height > 0 {
 		children := unwrapDrafts(subtree.children)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
@@ -80,7 +81,7 @@ type uploader struct {
 	uploadBytes  *semaphore.Weighted
 	failureCount atomic.Int32 // Since the last successful upload.
 	freeBuffers  chan []byte
-	digests      digestCache
+	digests      treeread.DigestCache
 	// announce writes empty hints before the first object, so that the garbage
 	// collector finds the objects of a flush that never finishes.
 	announce sync.Once

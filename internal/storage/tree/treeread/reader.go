@@ -52,6 +52,8 @@ type Reader struct {
 	scanPoints uint64
 	// pending, if not nil, replaces stored, tops and changes.
 	pending *pendingStream
+	// digestsBlocks adds the digest of its times to the summary of an unflushed chunk.
+	digestsBlocks bool
 	// estimatedBand is set by WithEstimatedBand.
 	estimatedBand *Band
 	// conflicts is set by WatchConflicts.

@@ -57,7 +57,10 @@ func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, wid
 	return err
 }
 
-// TimeDigests is FirstWindows for the times alone. A digest is unknown if its window has points that no flush of format version 5 has stored.
+// bufferedDigests serves all queries, because the chunks of a buffer get their digests only from a flush.
+var bufferedDigests DigestCache
+
+// TimeDigests is FirstWindows for the times alone. A digest is unknown if its window has rollups, or leaves from before format version 5.
 func (r *Reader) TimeDigests(ctx context.Context, interval series.Interval, width int64, expectedCount int, emit func(summary.WindowDigest) error) error {
 	if err := validateWindows(interval, width); err != nil {
 		return err
@@ -66,7 +69,9 @@ func (r *Reader) TimeDigests(ctx context.Context, interval series.Interval, widt
 		count := uint64(len(times))
 		return summary.Summary{Count: count, NonFinite: count, TimeDigest: summary.ComputeTimeDigest(times)}
 	}
-	return r.scanSummaries(ctx, interval, uint64(width), expectedCount, nil, summarize, func(start int64, total *summary.Summary) error {
+	digesting := *r
+	digesting.digestsBlocks = true
+	return digesting.scanSummaries(ctx, interval, uint64(width), expectedCount, nil, summarize, func(start int64, total *summary.Summary) error {
 		return emit(summary.WindowDigest{Start: start, Count: total.Count, Digest: total.TimeDigest})
 	})
 }
@@ -217,6 +222,9 @@ func (r *Reader) scanSummaries(ctx context.Context, interval series.Interval, wi
 	err = c.VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
 			added := clipSummary(next.Summary, interval)
+			if r.digestsBlocks && added.TimeDigest == 0 && next.Block != nil {
+				added.TimeDigest = bufferedDigests.ComputeLeafDigest(&added, next.Block)
+			}
 			err := advanceTo(added.First)
 			total.Extend(&added)
 			return err
