@@ -234,7 +234,7 @@ func TestCollectLosesNothingThroughNodeCrashOutageAndRestart(t *testing.T) {
 	f.checkValues(f.connect())
 	f.stopCollector()
 	if entries, err := os.ReadDir(f.deviceFile + ".spool"); err != nil || slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return !slices.Contains([]string{"channels.json", "stations.json"}, entry.Name())
+		return !slices.Contains([]string{"channels.json", "layouts.json", "stations.json"}, entry.Name())
 	}) {
 		t.Errorf("the spool contains %v with error %v, expected only its state files", entries, err)
 	}

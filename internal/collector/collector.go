@@ -95,7 +95,7 @@ func New(options Options) (_ *Collector, err error) {
 	c.sender = sender.New(c.spool, &destination{Store: options.Store, resolver: c.resolver}, options.Logger, min(options.BatchInterval, options.SyncDelay/4))
 	c.devices = c37118source.NewGroup(c37118source.Options{
 		Logger: options.Logger, SilenceTimeout: options.SilenceTimeout, ConfirmationTimeout: options.ConfirmationTimeout, Dial: options.Dial,
-		PrepareReceiver: c.restoreHeldFrames, FinishReceivers: c.finishReceivers,
+		PrepareReceiver: c.restoreHeldFrames, FinishReceivers: c.finishReceivers, RecordConfig: c.resolver.RecordConfig,
 	})
 	if _, err := c.devices.Update(options.Devices); err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ func resolveSchema(ctx context.Context, resolver *naming.Resolver, schema source
 	if err != nil {
 		return nil, nil, err
 	}
-	streams, err := resolver.ResolveStreams(ctx, decoder.Device, decoder.Config, decoder.ConfigType)
+	streams, err := resolver.ResolveStreams(ctx, decoder.Device, decoder.Config, decoder.ConfigType, decoder.Start)
 	return decoder, streams, err
 }
 

@@ -134,7 +134,7 @@ func TestOutage(t *testing.T) {
 			require.NoError(t, err)
 			names, err := directory.List()
 			require.NoError(t, err)
-			require.Equal(t, []string{"channels.json", "stations.json"}, names)
+			require.Equal(t, []string{"channels.json", "layouts.json", "stations.json"}, names)
 		})
 	})
 	t.Run("KillLosesNoBatchAndIsReported", func(t *testing.T) {
@@ -353,6 +353,25 @@ func TestLiveFramesPrecedeTheBacklog(t *testing.T) {
 		require.NotContains(t, actual, testframes.GetTime(backlogCount-1))
 		time.Sleep(20 * time.Second)
 		destination.requireFrames(t, testStream, 0, backlogCount+liveCount, 1)
+	})
+}
+
+// The first and the third configuration have equal bytes, and the cluster is down until the third applies.
+func TestLayoutThatReturnsDuringAnOutageGetsOtherStreams(t *testing.T) {
+	simulateDevices(t, func(t *testing.T, p *pipeDevices) {
+		disk := memfs.New()
+		for index, names := range [][]string{{"", ""}, {""}} {
+			p.config = testframes.BuildConfig(1, names...)
+			h := p.start(disk, newPausedDestination(), nil)
+			p.sendFrames(100*index, 100*index+100, 0)
+			require.NoError(t, h.stop())
+		}
+		p.config = testframes.BuildConfig(1, "", "")
+		h := p.start(disk, newFakeDestination(), nil)
+		p.sendFrames(200, 300, 0)
+		time.Sleep(10 * time.Second)
+		require.Len(t, h.destination.getPoints("site/PMU/status"), 300)
+		require.Len(t, h.destination.getPoints("site/PMU/phasor1.magnitude"), 100)
 	})
 }
 

@@ -176,7 +176,7 @@ func TestRandomFaultsLoseNoVersion(t *testing.T) {
 			for frameTime, values := range expected {
 				require.ElementsMatch(t, values, actual[frameTime], "seed=%d", seed)
 			}
-			require.Equal(t, "channels.json stations.json", listFiles(t, disk), "seed=%d", seed)
+			require.Equal(t, "channels.json layouts.json stations.json", listFiles(t, disk), "seed=%d", seed)
 		})
 	}
 }

@@ -109,7 +109,7 @@ func TestImportWithTheOtherConfigurationTypeKeepsIntegerAnalogs(t *testing.T) {
 		for _, release := range []string{"this release", "an earlier release"} {
 			for _, importedType := range configTypes {
 				r := NewImportResolver(catalog.describeStreams)
-				streams, err := r.ResolveStreams(t.Context(), series.Named("site"), transmitConfig(t, importedType, config), importedType)
+				streams, err := r.ResolveStreams(t.Context(), series.Named("site"), transmitConfig(t, importedType, config), importedType, 1)
 				require.NoError(t, err)
 				description := fmt.Sprintf("type %d is imported after %s collected type %d", importedType, release, collectedType)
 				// Without user_factor, an earlier release's stream of counts has the tags of a scaled one.

@@ -1,7 +1,6 @@
 package naming
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,8 +17,6 @@ const (
 	definitionDigitCount = 8
 	// The results of findPositionsOwner. Releases up to 0.5.0 recorded no positions.
 	earlierStreams, ownStreams = "earlier", "own"
-	// latestKeySuffix follows a stem in the key of Resolver.definitions whose value is the key of its latest new configuration.
-	latestKeySuffix = "//latest"
 	// maxRemovedWordCount is the number of positions after the last digital word that findWordOwner examines.
 	maxRemovedWordCount = 8
 )
@@ -31,7 +28,8 @@ type positionGroup struct {
 	stem, suffix string
 	// channelCount includes the other channels of that kind.
 	channelCount int
-	members      []*channel
+	// named has the other phasors or analog values.
+	members, named []*channel
 	// positions describes the members.
 	positions []byte
 	// changeCount is the CFGCNT of the station.
@@ -59,6 +57,8 @@ func groupByPosition(streams []series.Stream, channels []channel, config *c37118
 					word := positionGroup{stem: group.stem, channelCount: count, isNamedWord: true, positions: []byte(member.definition)}
 					word.addMember(index, member)
 					groups = append(groups, word)
+				} else {
+					group.named = append(group.named, member)
 				}
 			}
 			channels, groups = channels[count:], append(groups, group)
@@ -84,24 +84,18 @@ func (g *positionGroup) addMember(index int, member *channel) {
 
 func formatHash(content []byte) string { return fmt.Sprintf("%08x", uint32(xxhash.Sum64(content))) }
 
-// getCountedHash identifies the positions of g together with the CFGCNT of its station.
-func (g positionGroup) getCountedHash() string {
-	return formatHash(fmt.Append(slices.Clip(g.positions), "count", g.changeCount))
-}
-
-// getPositionsKey and getConfigKey return keys of Resolver.definitions that are the name of no stream.
-func (g positionGroup) getPositionsKey() string { return g.stem + "//" + formatHash(g.positions) }
-
-func (g positionGroup) getConfigKey() string {
-	return fmt.Sprint(g.getPositionsKey(), "/", g.changeCount)
+// getOwnerKey returns a key of Resolver.definitions that is the name of no stream.
+func (g positionGroup) getOwnerKey() string {
+	if g.isNamedWord {
+		return fmt.Sprint(g.stem, "//", formatHash(g.positions), "/", g.changeCount)
+	}
+	return g.stem + "//" + formatHash(g.positions)
 }
 
 // addPositions appends a hash of the positions of each group to the definitions of its members, unless they continue earlierStreams.
 func (r *Resolver) addPositions(ctx context.Context, groups []positionGroup) error {
 	r.mutex.Lock()
-	unknown := slices.DeleteFunc(slices.Clone(groups), func(group positionGroup) bool {
-		return r.definitions[group.getConfigKey()] != "" || len(group.members) == 0 && r.definitions[group.stem+latestKeySuffix] == ""
-	})
+	unknown := slices.DeleteFunc(slices.Clone(groups), func(group positionGroup) bool { return r.definitions[group.getOwnerKey()] != "" })
 	r.mutex.Unlock()
 	candidates, stored := make([][]series.Stream, len(unknown)), []*series.Stream(nil)
 	for index, group := range unknown {
@@ -116,58 +110,28 @@ func (r *Resolver) addPositions(ctx context.Context, groups []positionGroup) err
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, group := range unknown {
-		r.recordOwner(group, candidates[index], stored[:len(candidates[index])])
+		findOwner := group.findPositionsOwner
+		if group.isNamedWord {
+			findOwner = group.findWordOwner
+		}
+		r.definitions[group.getOwnerKey()], r.needsSave = findOwner(candidates[index], stored[:len(candidates[index])]), true
 		stored = stored[len(candidates[index]):]
 	}
 	for _, group := range groups {
-		hash := r.definitions[group.getConfigKey()]
-		switch hash {
-		case earlierStreams:
-			continue
-		case ownStreams:
-			hash = formatHash(group.positions)
-		}
-		for _, member := range group.members {
-			member.definition += hash
+		if r.definitions[group.getOwnerKey()] != earlierStreams {
+			for _, member := range group.members {
+				member.definition += formatHash(group.positions)
+			}
 		}
 	}
 	return nil
 }
 
-// recordOwner stores the streams of a new configuration of g: earlierStreams, ownStreams, or a result of getCountedHash. It requires the mutex.
-// The last is for positions that return after others, because nothing shows whether they have their former channels.
-func (r *Resolver) recordOwner(g positionGroup, candidates []series.Stream, stored []*series.Stream) {
-	positionsKey, latestKey := g.getPositionsKey(), r.definitions[g.stem+latestKeySuffix]
-	owner := r.definitions[positionsKey]
-	switch {
-	case len(g.members) == 0:
-		owner = earlierStreams
-	case g.isNamedWord:
-		owner = g.findWordOwner(candidates, stored)
-	case stored[0] != nil: // Another collector has seen the positions return.
-		owner = g.getCountedHash()
-	case strings.HasPrefix(latestKey, positionsKey+"/"):
-		owner = cmp.Or(r.definitions[latestKey], owner, ownStreams)
-	case owner == "":
-		owner = g.findPositionsOwner(candidates[1:], stored[1:])
-	case latestKey != "":
-		owner = g.getCountedHash()
-	}
-	if r.definitions[g.getConfigKey()], r.needsSave = owner, true; !g.isNamedWord {
-		r.definitions[positionsKey], r.definitions[g.stem+latestKeySuffix] = owner, g.getConfigKey()
-	}
-}
-
-// listCandidates returns streams without tags: the first one that getCountedHash would give, and the first of each position of g and of the following ones.
-func (g positionGroup) listCandidates() []series.Stream {
-	if len(g.members) == 0 {
-		return nil
-	}
-	counted, count := *g.members[0], g.channelCount+1
-	counted.definition += g.getCountedHash()
-	candidates := []series.Stream{series.Named(counted.formatAlternateName(counted.key))}
+// listCandidates returns streams without tags: the first of each position of g and of the following ones.
+func (g positionGroup) listCandidates() (candidates []series.Stream) {
+	count := g.channelCount + 1
 	if g.isNamedWord {
-		candidates, count = nil, g.channelCount+maxRemovedWordCount
+		count = g.channelCount + maxRemovedWordCount
 	}
 	for index := range count {
 		candidates = append(candidates, series.Named(fmt.Sprint(g.stem, index+1, g.suffix)))

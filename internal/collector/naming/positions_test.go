@@ -2,6 +2,7 @@ package naming
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +39,7 @@ func TestUnnamedChannelsNeverContinueEachOthersStreams(t *testing.T) {
 					directory = newDirectory(t, nil)
 				}
 				for _, letters := range append(history, history...) {
+					catalog.configStart = int64(slices.Index(history, letters)) // The repetition is a backlog.
 					if strings.HasSuffix(mode, "other collectors") {
 						directory = newDirectory(t, nil)
 					}
@@ -117,18 +119,59 @@ func TestFormerPositionsWithAnotherChangeCountGetOtherStreams(t *testing.T) {
 				require.NotContains(t, formerNames, name)
 			}
 			require.Equal(t, names, collect(newDirectory(t, nil), history[2], 3), "another collector agrees")
+			catalog.configStart = 1
 			require.Equal(t, firstNames, collect(directory, history[0], 1), "a backlog keeps its streams")
+			catalog.configStart = 10
+			require.Equal(t, names, collect(newDirectory(t, nil), history[2], 4), "another collector agrees after a further change")
 			require.Equal(t, names, collect(directory, history[2], 4), "the count alone moves no channel")
 		}
 	}
 }
 
-func TestKnownIssueFormerPositionsWithTheSameChangeCount(t *testing.T) {
+// Each letter is a channel or a station that only its order identifies, and CFGCNT never changes.
+func TestReturningLayoutGetsOtherStreams(t *testing.T) {
+	for kind, buildConfig := range map[string]func(string) *c37118.Config{
+		"unnamed channels": func(letters string) *c37118.Config { return buildChannels(strings.Repeat("a", len(letters))) },
+		"equal channels":   func(letters string) *c37118.Config { return buildChannels(strings.Repeat("X", len(letters))) },
+		"equal stations":   func(letters string) *c37118.Config { return buildStations(slices.Repeat([]uint16{7}, len(letters))...) },
+	} {
+		for _, history := range [][]string{{"ab", "b", "bc", "dbc", "db", "edb"}, {"a", "ba", "cba", "ca"}, slices.Repeat([]string{"ab", "cde"}, maxPeriodCount)} {
+			catalog, directories, isUsed := newFakeCatalog(), []vfs.FS{newDirectory(t, nil), newDirectory(t, nil)}, map[string]bool{}
+			for _, letters := range history {
+				names := catalog.collect(t, directories[0], buildConfig(letters), "magnitude")
+				for _, name := range names {
+					require.False(t, isUsed[name], "%s: %v: %s continues %s", kind, history, letters, name)
+					isUsed[name] = true
+				}
+				for _, directory := range append(directories, newDirectory(t, nil)) {
+					require.Equal(t, names, catalog.collect(t, directory, buildConfig(letters), "magnitude"), "%s: %v: collectors agree", kind, history)
+				}
+			}
+		}
+	}
+}
+
+func TestImportSelectsTheGenerationOfItsChangeCount(t *testing.T) {
+	catalog, directory, configs := newFakeCatalog(), newDirectory(t, nil), []*c37118.Config{buildChannels("ab"), buildChannels("b"), buildChannels("bc")}
+	var expected []string
+	for index, config := range configs {
+		config.Stations[0].ChangeCount = uint16(index)
+		expected = append(expected, catalog.collect(t, directory, config, "magnitude")[0])
+	}
+	for index, config := range configs {
+		config = transmitConfig(t, c37118.TypeConfig3, config)
+		streams, err := NewImportResolver(catalog.describeStreams).ResolveStreams(t.Context(), series.Named("site"), config, c37118.TypeConfig3, 1)
+		require.NoError(t, err)
+		require.Equal(t, expected[index], streams[2].Name)
+	}
+}
+
+// The two configurations have equal bytes, as they do if no collector receives one in between.
+func TestKnownIssueExchangedEqualChannels(t *testing.T) {
 	catalog, directory := newFakeCatalog(), newDirectory(t, nil)
 	firstNames := catalog.collect(t, directory, buildChannels("ab"), "magnitude")
-	catalog.collect(t, directory, buildChannels("b"), "magnitude")
 	var err error
-	if name := catalog.collect(t, directory, buildChannels("bc"), "magnitude")[0]; name == firstNames[0] {
+	if name := catalog.collect(t, directory, buildChannels("ba"), "magnitude")[0]; name == firstNames[0] {
 		err = fmt.Errorf("another channel continues %s", name)
 	}
 	expectedfailure.RequireFailure(t, err, "another channel continues")

@@ -25,6 +25,7 @@ import (
 const (
 	stationFileName = "stations.json"
 	channelFileName = "channels.json"
+	layoutFileName  = "layouts.json"
 	// legacyTimesFileName has a key for each device that a release up to 0.4.0 collected with this directory.
 	legacyTimesFileName = "times.json"
 )
@@ -46,9 +47,11 @@ type Resolver struct {
 
 	mutex sync.Mutex
 	// owners maps DEVICE/STATION to a decimal IDCODE, and definitions the first stream of each channel to its definition.
-	// definitions also has the results of addPositions.
+	// definitions also has the results of addPositions, and the tag definitionTag of the status stream of an equal station.
 	owners, definitions map[string]string
-	needsSave           bool
+	// histories is by the name of the device.
+	histories map[string]deviceHistory
+	needsSave bool
 	// alternateNames has the first stream of each channel that this Resolver has given separate streams.
 	alternateNames map[string]bool
 }
@@ -56,6 +59,7 @@ type Resolver struct {
 func newResolver(claimStreams ClaimFunc, logger *slog.Logger) *Resolver {
 	return &Resolver{
 		claimStreams: claimStreams, logger: logger, owners: map[string]string{}, definitions: map[string]string{}, alternateNames: map[string]bool{},
+		histories: map[string]deviceHistory{},
 	}
 }
 
@@ -70,7 +74,8 @@ func NewImportResolver(claimStreams ClaimFunc) *Resolver {
 func OpenResolver(claimStreams ClaimFunc, directory vfs.FS, logger *slog.Logger) (*Resolver, error) {
 	r := newResolver(claimStreams, logger)
 	var owners, definitions map[string]string
-	for name, state := range map[string]any{stationFileName: &owners, channelFileName: &definitions, legacyTimesFileName: &r.legacyDevices} {
+	var histories map[string]deviceHistory
+	for name, state := range map[string]any{stationFileName: &owners, channelFileName: &definitions, layoutFileName: &histories, legacyTimesFileName: &r.legacyDevices} {
 		content, err := vfs.ReadFile(directory, name)
 		if err == nil {
 			err = json.Unmarshal(content, state)
@@ -80,6 +85,7 @@ func OpenResolver(claimStreams ClaimFunc, directory vfs.FS, logger *slog.Logger)
 		}
 	}
 	maps.Copy(r.owners, owners)
+	maps.Copy(r.histories, histories)
 	maps.Copy(r.definitions, definitions)
 	return r, nil
 }
@@ -91,7 +97,12 @@ func (r *Resolver) Save(directory vfs.FS) error {
 		r.mutex.Unlock()
 		return nil
 	}
-	states := map[string]map[string]string{stationFileName: maps.Clone(r.owners), channelFileName: maps.Clone(r.definitions)}
+	histories := make(map[string]deviceHistory, len(r.histories))
+	for deviceName, history := range r.histories {
+		history.Periods = maps.Clone(history.Periods)
+		histories[deviceName] = history
+	}
+	states := map[string]any{stationFileName: maps.Clone(r.owners), channelFileName: maps.Clone(r.definitions), layoutFileName: histories}
 	r.needsSave = false
 	r.mutex.Unlock()
 	for name, state := range states {
@@ -110,14 +121,18 @@ func (r *Resolver) Save(directory vfs.FS) error {
 }
 
 // ResolveStreams returns a stream for the time quality, and then one for each value of config.AppendValues.
-func (r *Resolver) ResolveStreams(ctx context.Context, device series.Stream, config *c37118.Config, configType c37118.FrameType) ([]series.Stream, error) {
-	stationNames, err := r.assignStationNames(ctx, device, config)
+// start is the result of RecordConfig. An import passes the configurations in their order instead.
+func (r *Resolver) ResolveStreams(ctx context.Context, device series.Stream, config *c37118.Config, configType c37118.FrameType, start int64) ([]series.Stream, error) {
+	if r.isImport {
+		start = r.RecordConfig(device.Name, config)
+	}
+	stationNames, err := r.assignStationNames(ctx, device, config, start)
 	if err != nil {
 		return nil, fmt.Errorf("look up the stations of device %q: %w", device.Name, err)
 	}
 	streams := describeStreams(device, config, stationNames)
 	channels := listChannels(streams)
-	if err = r.addPositions(ctx, groupByPosition(streams, channels, config)); err == nil {
+	if err = r.addOrders(ctx, device.Name, streams, channels, config, start); err == nil {
 		err = r.separateChannels(ctx, channels, configType)
 	}
 	if err != nil {

@@ -22,6 +22,8 @@ const testStream = "site/PMU/VA.magnitude"
 type fakeCatalog struct {
 	streams   map[string]*series.Stream
 	isDamaged bool
+	// configStart is that of the last configuration. Each one follows the previous one.
+	configStart int64
 }
 
 func newFakeCatalog() *fakeCatalog { return &fakeCatalog{streams: map[string]*series.Stream{}} }
@@ -81,7 +83,8 @@ func transmitConfig(t testing.TB, configType c37118.FrameType, config *c37118.Co
 func (c *fakeCatalog) tryCollect(t *testing.T, directory vfs.FS, configType c37118.FrameType, config *c37118.Config) ([]series.Stream, error) {
 	r, err := OpenResolver(c.claimStreams, directory, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	streams, err := r.ResolveStreams(t.Context(), series.Named("site"), transmitConfig(t, configType, config), configType)
+	c.configStart++
+	streams, err := r.ResolveStreams(t.Context(), series.Named("site"), transmitConfig(t, configType, config), configType, c.configStart)
 	require.NoError(t, r.Save(directory))
 	_, _ = c.claimStreams(t.Context(), streams) // The first write creates them.
 	return streams, err

@@ -19,23 +19,102 @@ func getBaseName(station c37118.Station) string {
 	return cmp.Or(cleanName(station.Name), fmt.Sprint("station", station.IDCode))
 }
 
+// stationIdentity is shared by equal stations, which only their order identifies.
+type stationIdentity struct {
+	base   string
+	idCode uint16
+}
+
+func getIdentity(station c37118.Station) stationIdentity {
+	return stationIdentity{getBaseName(station), station.IDCode}
+}
+
+// formatOrderedName returns the name of one of total equal stations that cannot have the plain names. position starts at 1.
+func (i stationIdentity) formatOrderedName(position, total, generation int) string {
+	name := fmt.Sprintf("%s#%dof%d", i.base, position, total)
+	if generation > 0 {
+		name += "@" + hashGeneration(fmt.Sprint(i.idCode), generation)
+	}
+	return name
+}
+
+// stationPlan has what the names of the stations of one configuration depend on.
+type stationPlan struct {
+	device    series.Stream
+	config    *c37118.Config
+	baseNames map[string]bool
+	// changeCounts has the highest CFGCNT of equal stations.
+	totals, changeCounts, generations map[stationIdentity]int
+}
+
 // assignStationNames gives each station the first of NAME, NAME#2, NAME#3 and so on that its IDCODE owns.
 // The tag id_code of the stream DEVICE/STATION/status records the owner.
-func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream, config *c37118.Config) ([]string, error) {
+func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream, config *c37118.Config, start int64) ([]string, error) {
+	plan := stationPlan{device, config, map[string]bool{}, map[stationIdentity]int{}, map[stationIdentity]int{}, map[stationIdentity]int{}}
+	for _, station := range config.Stations {
+		identity := getIdentity(station)
+		plan.totals[identity]++
+		plan.baseNames[identity.base], plan.changeCounts[identity] = true, max(plan.changeCounts[identity], int(station.ChangeCount))
+	}
+	_, err := r.claimStationNames(ctx, plan) // The owners show whether a single station has had an equal one.
+	if err == nil {
+		err = r.resolveStationGenerations(ctx, plan, start)
+	}
+	if err != nil {
+		return nil, err
+	}
+	names, err := r.claimStationNames(ctx, plan)
+	for index, name := range names {
+		if station := config.Stations[index]; name != getBaseName(station) {
+			r.logger.Warn("a station has the name of another one, so its streams have a suffix", "device", device.Name, "station", name, "id_code", station.IDCode)
+		}
+	}
+	return names, err
+}
+
+// resolveStationGenerations fills plan.generations.
+func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPlan, start int64) error {
+	var identities []stationIdentity
+	var layouts []layout
+	r.mutex.Lock()
+	for identity, total := range plan.totals {
+		if total == 1 && r.hasPlainNames(plan, identity) {
+			continue
+		}
+		identities, layouts = append(identities, identity), append(layouts, layout{
+			group: fmt.Sprint(identity.base, "/", identity.idCode), key: strconv.Itoa(total), changeCount: uint16(plan.changeCounts[identity]),
+			formatFirstName: func(generation int) string {
+				return getStreamPrefix(plan.device) + identity.formatOrderedName(1, total, generation) + "/status"
+			},
+		})
+	}
+	r.mutex.Unlock()
+	generations, err := r.resolveGenerations(ctx, plan.device.Name, layouts, start)
+	for index, generation := range generations {
+		plan.generations[identities[index]] = generation
+	}
+	return err
+}
+
+// claimStationNames asks the cluster until the owner of each proposed name is known.
+func (r *Resolver) claimStationNames(ctx context.Context, plan stationPlan) ([]string, error) {
+	device, config := plan.device, plan.config
 	for {
-		names, unowned := r.proposeStationNames(device.Name, config.Stations)
+		names, unowned := r.proposeStationNames(plan)
 		if len(unowned) == 0 {
-			for index, station := range config.Stations {
-				if names[index] != getBaseName(station) {
-					r.logger.Warn("a station has the name of another one, so its streams have a suffix",
-						"device", device.Name, "station", names[index], "id_code", station.IDCode)
-				}
-			}
 			return names, nil
 		}
-		statuses := slices.DeleteFunc(describeStreams(device, config, names), func(stream series.Stream) bool {
-			return stream.Tags["kind"] != "status" || !unowned[stream.Tags["station"]]
-		})
+		statuses := slices.DeleteFunc(describeStreams(device, config, names), func(stream series.Stream) bool { return stream.Tags["kind"] != "status" })
+		for index, status := range statuses {
+			identity := getIdentity(config.Stations[index])
+			if plan.generations[identity] > 0 {
+				status.Tags[changeCountTag] = strconv.Itoa(plan.changeCounts[identity])
+			}
+			if plan.totals[identity] > 1 {
+				status.Tags[definitionTag] = strconv.Itoa(plan.totals[identity])
+			}
+		}
+		statuses = slices.DeleteFunc(statuses, func(status series.Stream) bool { return !unowned[status.Tags["station"]] })
 		statuses = append(statuses, listFormerStatuses(device, config, names, unowned)...)
 		stored, err := r.claimStreams(ctx, statuses)
 		if err != nil {
@@ -43,18 +122,18 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 		}
 		r.mutex.Lock()
 		for index, status := range statuses {
-			name, owner := status.Tags["station"], status.Tags["id_code"]
+			name, owner, total := status.Tags["station"], status.Tags["id_code"], status.Tags[definitionTag]
 			if stored[index] != nil {
-				owner = cmp.Or(stored[index].Tags["id_code"], owner)
+				owner, total = cmp.Or(stored[index].Tags["id_code"], owner), stored[index].Tags[definitionTag]
 			}
 			if name == "" {
 				name = strings.TrimSuffix(strings.TrimPrefix(status.Name, getStreamPrefix(device)), "/status")
 			}
-			if owner == "" {
-				continue
+			if path := device.Name + "/" + name; owner != "" && r.owners[path] == "" {
+				if r.owners[path], r.needsSave = owner, true; total != "" {
+					r.definitions[status.Name] = total
+				}
 			}
-			path := device.Name + "/" + name
-			r.owners[path], r.needsSave = cmp.Or(r.owners[path], owner), true
 		}
 		r.mutex.Unlock()
 	}
@@ -83,39 +162,31 @@ func formatStationName(base string, number int) string {
 	return base + "#" + strconv.Itoa(number)
 }
 
-// countOwnedNames returns how many of the known names of base belong to idCode, apart from those in baseNames. It requires the mutex.
-func (r *Resolver) countOwnedNames(deviceName, base, idCode string, baseNames map[string]bool) (count int) {
+// hasPlainNames reports whether the known names of identity can have been created for exactly its present stations. It requires the mutex.
+// A configuration does not say which of equal stations was added or removed. The status stream of each name records their number at its creation.
+func (r *Resolver) hasPlainNames(plan stationPlan, identity stationIdentity) bool {
+	var totals []string
 	for number := 1; ; number++ {
-		name := formatStationName(base, number)
-		if owner := r.owners[deviceName+"/"+name]; owner == "" {
-			return count
-		} else if owner == idCode && (number == 1 || !baseNames[name]) {
-			count++
+		name := formatStationName(identity.base, number)
+		if owner := r.owners[plan.device.Name+"/"+name]; owner == "" {
+			return len(totals) <= plan.totals[identity] && len(slices.Compact(totals)) <= 1
+		} else if owner == strconv.Itoa(int(identity.idCode)) && (number == 1 || !plan.baseNames[name]) {
+			totals = append(totals, r.definitions[getStreamPrefix(plan.device)+name+"/status"])
 		}
 	}
 }
 
 // proposeStationNames returns a distinct name for each station, and the set of those whose owner is not known.
-func (r *Resolver) proposeStationNames(deviceName string, stations []c37118.Station) (names []string, unowned map[string]bool) {
+func (r *Resolver) proposeStationNames(plan stationPlan) (names []string, unowned map[string]bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	unowned = map[string]bool{}
-	isAssigned, qualifiedNames := map[string]bool{}, nameSet{}
-	type identity struct {
-		base   string
-		idCode uint16
-	}
-	totals, positions, baseNames := map[identity]int{}, map[identity]int{}, map[string]bool{}
-	for _, station := range stations {
-		totals[identity{getBaseName(station), station.IDCode}]++
-		baseNames[getBaseName(station)] = true
-	}
-	for _, station := range stations {
+	deviceName, isAssigned, qualifiedNames, positions := plan.device.Name, map[string]bool{}, nameSet{}, map[stationIdentity]int{}
+	for _, station := range plan.config.Stations {
 		base, idCode := getBaseName(station), strconv.Itoa(int(station.IDCode))
-		// Only their positions identify equal stations, and a configuration does not say which one was removed.
-		if key := (identity{base, station.IDCode}); r.countOwnedNames(deviceName, base, idCode, baseNames) > totals[key] {
-			positions[key]++
-			base = fmt.Sprintf("%s#%dof%d", base, positions[key], totals[key])
+		if identity := getIdentity(station); plan.generations[identity] > 0 || !r.hasPlainNames(plan, identity) {
+			positions[identity]++
+			base = identity.formatOrderedName(positions[identity], plan.totals[identity], plan.generations[identity])
 		}
 		name := base
 		for number := 2; ; number++ {

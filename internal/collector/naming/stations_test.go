@@ -1,7 +1,6 @@
 package naming
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,11 +9,10 @@ import (
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func assignFirstNames(t *testing.T, config *c37118.Config) []string {
-	names, err := NewImportResolver(newFakeCatalog().claimStreams).assignStationNames(t.Context(), series.Named("site"), config)
+	names, err := NewImportResolver(newFakeCatalog().claimStreams).assignStationNames(t.Context(), series.Named("site"), config, 1)
 	require.NoError(t, err)
 	return names
 }
@@ -71,15 +69,27 @@ func TestRemainingOneOfTwoEqualStationsContinuesNeithersStreams(t *testing.T) {
 	require.Equal(t, both, catalog.collect(t, directory, buildStations(7, 7), "status"))
 	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, directory, buildStations(7), "status"))
 	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, newDirectory(t, nil), buildStations(7), "status"), "another collector")
-	require.Equal(t, both, catalog.collect(t, newDirectory(t, nil), buildStations(7, 7), "status"))
+	catalog.configStart = 0
+	require.Equal(t, both, catalog.collect(t, directory, buildStations(7, 7), "status"), "a backlog")
 }
 
-func TestKnownIssueInsertedEqualStation(t *testing.T) {
-	catalog, directory := newFakeCatalog(), newDirectory(t, nil)
-	former := catalog.collect(t, directory, buildStations(7), "status")
-	var err error
-	if actual := catalog.collect(t, directory, buildStations(7, 7), "status"); actual[0] == former[0] {
-		err = fmt.Errorf("the first station continues %s, although it can be the new one", former[0])
+func TestInsertedEqualStationContinuesNoStreams(t *testing.T) {
+	for _, mode := range []string{"restarts", "other collectors"} {
+		catalog, directory := newFakeCatalog(), newDirectory(t, nil)
+		catalog.collect(t, directory, buildStations(7), "status")
+		if mode == "other collectors" {
+			directory = newDirectory(t, nil)
+		}
+		require.Equal(t, []string{"site/PMU#1of2/status", "site/PMU#2of2/status"}, catalog.collect(t, directory, buildStations(7, 7), "status"), mode)
 	}
-	expectedfailure.RequireFailure(t, err, "the first station continues")
+}
+
+func TestEqualStationsOfAnEarlierReleaseKeepTheirStreams(t *testing.T) {
+	catalog := newFakeCatalog()
+	expected := catalog.collect(t, newDirectory(t, nil), buildStations(7, 7), "status")
+	catalog.deleteTags(definitionTag)
+	for _, files := range []map[string]string{nil, {stationFileName: `{"site/PMU": "7", "site/PMU#2": "7"}`}} {
+		require.Equal(t, expected, catalog.collect(t, newDirectory(t, files), buildStations(7, 7), "status"))
+	}
+	require.Equal(t, "site/PMU#1of3/status", catalog.collect(t, newDirectory(t, nil), buildStations(7, 7, 7), "status")[0])
 }

@@ -2,11 +2,26 @@ package c37118source
 
 import (
 	"fmt"
+	"maps"
+	"strconv"
 
 	"github.com/phasordb/phasordb/internal/collector/source"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
 )
+
+// startTag carries Decoder.Start among the tags of a schema, because release 0.5.0 cannot read a further field.
+const startTag = "configuration_start"
+
+// addStartTag does not modify tags.
+func addStartTag(tags map[string]string, start int64) map[string]string {
+	if start == 0 {
+		return tags
+	}
+	extended := map[string]string{startTag: strconv.FormatInt(start, 10)}
+	maps.Copy(extended, tags)
+	return extended
+}
 
 // Decoder converts the batches of one schema to values.
 type Decoder struct {
@@ -14,6 +29,8 @@ type Decoder struct {
 	Device     series.Stream
 	ConfigType c37118.FrameType
 	Config     *c37118.Config
+	// Start is the result of Options.RecordConfig, or 0.
+	Start      int64
 	frameBytes int
 }
 
@@ -27,7 +44,9 @@ func NewDecoder(schema source.Schema) (*Decoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Decoder{device, c37118.FrameType(configType), config, source.TimeBytes + 1 + config.DataBytes()}, nil
+	start, _ := strconv.ParseInt(device.Tags[startTag], 10, 64)
+	delete(device.Tags, startTag)
+	return &Decoder{device, c37118.FrameType(configType), config, start, source.TimeBytes + 1 + config.DataBytes()}, nil
 }
 
 // AppendFrames appends the time of each frame to times. To values, it appends the frame's time quality, and then its Config.AppendValues.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
 )
 
 // Options configures a Group. Every field is required.
@@ -20,6 +22,8 @@ type Options struct {
 	ConfirmationTimeout time.Duration
 	// Dial has the contract of (*net.Dialer).DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// RecordConfig, if not nil, receives each configuration that begins to apply, and returns its Decoder.Start.
+	RecordConfig func(deviceName string, config *c37118.Config) (start int64)
 	// PrepareReceiver is called before a receiver gets any input. FinishReceivers follows the last input of those that Update removes.
 	PrepareReceiver func(*Receiver)
 	FinishReceivers func([]*Receiver)
@@ -132,6 +136,7 @@ func (g *Group) openListeners(devices []Device) (map[string]*listener, error) {
 
 func (g *Group) newMember(device Device, l *listener) *member {
 	m := &member{Receiver: newReceiver(device, g.options.Logger.With("device", device.Name)), listener: l}
+	m.recordConfig = g.options.RecordConfig
 	if device.Address != "" {
 		m.matcher.confirmationTimeout = g.options.ConfirmationTimeout
 	}

@@ -56,6 +56,8 @@ type Receiver struct {
 
 	// recordedAt is the creation time of the runs of a recording, whose frames have no times of arrival.
 	recordedAt time.Time
+	// recordConfig is Options.RecordConfig, or nil.
+	recordConfig func(deviceName string, config *c37118.Config) (start int64)
 
 	mutex sync.Mutex
 	// tags replaces device.Tags, because a reload can change it.
@@ -382,10 +384,13 @@ func (r *Receiver) encodeConfig(config *configuration) []byte {
 	return config.frames
 }
 
+// getSchema gives a configuration that returns after another a different schema than before.
 func (r *Receiver) getSchema(config *configuration) source.Schema {
 	if config.schema == "" {
 		device := series.Named(r.device.Name)
-		device.Tags = r.tags
+		if device.Tags = r.tags; r.recordConfig != nil {
+			device.Tags = addStartTag(r.tags, r.recordConfig(r.device.Name, config.Config))
+		}
 		configType, _ := r.device.selectConfigFrame()
 		config.schema = source.EncodeSchema(device, byte(configType), config.body)
 	}

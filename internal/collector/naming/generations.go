@@ -1,0 +1,193 @@
+package naming
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// changeCountTag has the CFGCNT with which the streams of a later generation were created.
+	changeCountTag = "change_count"
+	// probedGenerationCount is the number of generations in one lookup. A change of a channel's definition can leave gaps among their streams.
+	probedGenerationCount = 8
+	// Beyond maxPeriodCount, a group forgets its oldest period whose layout has a later one.
+	maxPeriodCount = 32
+)
+
+// layout describes a group of stations or channels that only their order identifies.
+//
+// Invariant: a layout that returns after another has a higher generation, and so other streams, because nothing shows whether it has its former members.
+type layout struct {
+	// group identifies the group among those of its device. key differs if a member was added, removed or moved.
+	group, key  string
+	changeCount uint16
+	// formatFirstName returns the name of the first stream of a generation above 0. It is nil if the group has no such streams.
+	formatFirstName func(generation int) string
+}
+
+// period is a time in which a group has had one layout and one CFGCNT. It lasts until the next one.
+type period struct {
+	// Start is in Unix nanoseconds, by the clock of this collector.
+	Start       int64  `json:"start"`
+	Key         string `json:"key"`
+	ChangeCount uint16 `json:"change_count"`
+	Generation  int    `json:"generation,omitzero"`
+}
+
+// deviceHistory has the layouts of one device.
+type deviceHistory struct {
+	// Digest covers all that the layouts of the latest configuration depend on. It has applied since Start.
+	Digest string `json:"digest"`
+	Start  int64  `json:"start,omitzero"`
+	// Periods has those of each group, in time order. No slice is modified.
+	Periods map[string][]period `json:"periods,omitempty"`
+}
+
+// RecordConfig takes the configurations of a device in the order in which they apply, and returns the argument start of ResolveStreams.
+// That is 0 for the first one. It stays the same while the layouts do, also through a restart, so that live frames have the schema of their backlog.
+func (r *Resolver) RecordConfig(deviceName string, config *c37118.Config) (start int64) {
+	var described []byte
+	for _, station := range config.Stations {
+		described = fmt.Appendf(described, "%q %d %d %q", station.Name, station.IDCode, station.ChangeCount, station.Digitals)
+		for _, phasor := range station.Phasors {
+			described = fmt.Appendf(described, "%q %t", phasor.Name, phasor.IsCurrent)
+		}
+		for _, analog := range station.Analogs {
+			described = fmt.Appendf(described, "%q", analog.Name)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	history, digest := r.histories[deviceName], formatHash(described)
+	if history.Digest != digest {
+		if history.Digest != "" {
+			history.Start = max(time.Now().UnixNano(), history.Start+1)
+		}
+		history.Digest = digest
+		r.histories[deviceName], r.needsSave = history, true
+	}
+	return history.Start
+}
+
+// hashGeneration returns what distinguishes the streams of a generation above 0.
+func hashGeneration(key string, generation int) string {
+	return formatHash(fmt.Appendln(nil, key, generation))
+}
+
+// countPeriodsUntil returns the number of periods that start at or before start.
+func countPeriodsUntil(periods []period, start int64) int {
+	if index := slices.IndexFunc(periods, func(next period) bool { return next.Start > start }); index >= 0 {
+		return index
+	}
+	return len(periods)
+}
+
+// proposePeriod returns the period of l that includes start, as far as periods show it. The start 0 precedes all others.
+func (l layout) proposePeriod(periods []period, start int64) (_ period, isRecorded bool) {
+	proposed, earlier := period{Start: start, Key: l.key, ChangeCount: l.changeCount}, periods[:countPeriodsUntil(periods, start)]
+	if index := slices.IndexFunc(periods, func(next period) bool { return next.Key == l.key }); start == 0 && index >= 0 {
+		return periods[index], true
+	}
+	if last := len(earlier) - 1; last >= 0 && earlier[last].Key == l.key {
+		proposed.Generation = earlier[last].Generation
+		return proposed, earlier[last].ChangeCount == l.changeCount
+	}
+	if slices.ContainsFunc(earlier, func(next period) bool { return next.Key == l.key }) {
+		for _, other := range periods {
+			if other.Key == l.key {
+				proposed.Generation = max(proposed.Generation, other.Generation+1)
+			}
+		}
+	}
+	return proposed, false
+}
+
+// resolveGenerations returns the generation of each of layouts, which are those of a configuration that has applied since start.
+// A group without members matters only if it has had some.
+func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, layouts []layout, start int64) ([]int, error) {
+	proposed := make([]period, len(layouts))
+	var added, probed []int
+	r.mutex.Lock()
+	history := r.histories[deviceName].Periods
+	trustsCluster := make([]bool, len(layouts))
+	for index, current := range layouts {
+		var isRecorded bool
+		periods := history[current.group]
+		if proposed[index], isRecorded = current.proposePeriod(periods, start); isRecorded {
+			continue
+		}
+		if current.formatFirstName != nil {
+			probed, trustsCluster[index] = append(probed, index), len(periods) == 0 && !r.isImport
+		}
+		if current.formatFirstName != nil || len(periods) > 0 {
+			added = append(added, index)
+		}
+	}
+	r.mutex.Unlock()
+	for len(probed) > 0 { // Another collector can have seen a layout return.
+		var candidates []series.Stream
+		for _, index := range probed {
+			for offset := range probedGenerationCount {
+				candidates = append(candidates, series.Named(layouts[index].formatFirstName(proposed[index].Generation+1+offset)))
+			}
+		}
+		stored, err := r.claimStreams(ctx, candidates)
+		if err != nil {
+			return nil, err
+		}
+		var raised []int
+		for position, index := range probed {
+			if increase := layouts[index].countStartedGenerations(stored[position*probedGenerationCount:][:probedGenerationCount], trustsCluster[index]); increase > 0 {
+				proposed[index].Generation, raised = proposed[index].Generation+increase, append(raised, index)
+			}
+		}
+		probed = raised
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, index := range added {
+		r.recordPeriod(deviceName, layouts[index].group, proposed[index])
+	}
+	generations := make([]int, len(layouts))
+	for index := range proposed {
+		generations[index] = proposed[index].Generation
+	}
+	return generations, nil
+}
+
+// countStartedGenerations takes the first streams of consecutive generations. One with a higher CFGCNT follows the configuration of l, as that
+// of a backlog or of a capture, unless includesAll is set: a collector without a history receives the present one, and a device can reset its count.
+func (l layout) countStartedGenerations(stored []*series.Stream, includesAll bool) (count int) {
+	for offset, stream := range stored {
+		if stream == nil {
+			continue
+		}
+		if changeCount, _ := strconv.Atoi(stream.Tags[changeCountTag]); includesAll || changeCount <= int(l.changeCount) {
+			count = offset + 1
+		}
+	}
+	return count
+}
+
+// recordPeriod requires the mutex.
+func (r *Resolver) recordPeriod(deviceName, group string, added period) {
+	history := r.histories[deviceName]
+	periods := slices.Clone(history.Periods[group])
+	periods = slices.Insert(periods, countPeriodsUntil(periods, added.Start), added)
+	for index := 0; index < len(periods) && len(periods) > maxPeriodCount; index++ {
+		if slices.ContainsFunc(periods[index+1:], func(later period) bool { return later.Key == periods[index].Key }) {
+			periods = slices.Delete(periods, index, index+1)
+		}
+	}
+	if history.Periods == nil {
+		history.Periods = map[string][]period{}
+	}
+	history.Periods[group] = periods
+	r.histories[deviceName], r.needsSave = history, true
+}
