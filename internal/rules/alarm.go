@@ -30,6 +30,22 @@ type alarmState struct {
 	// Definition is a hash of all that the history depends on, and HistoryStart the time from which that is complete.
 	Definition   uint64 `json:"definition,omitempty"`
 	HistoryStart int64  `json:"history_start,omitempty"`
+	// WithdrawalCount counts the calls of recordWithdrawal, and WithdrawnEnd follows the times of all.
+	WithdrawalCount uint32 `json:"withdrawal_count,omitempty"`
+	WithdrawnEnd    int64  `json:"withdrawn_end,omitempty"`
+}
+
+// recordWithdrawal gives the transitions that are found again up to lastTime other IDs, because a receiver ignores a known one.
+func (s *alarmState) recordWithdrawal(lastTime int64) {
+	s.WithdrawalCount, s.WithdrawnEnd = s.WithdrawalCount+1, max(s.WithdrawnEnd, lastTime+1)
+}
+
+// assignGeneration returns a transition that was just found.
+func (s *alarmState) assignGeneration(found transition) transition {
+	if found.Time < s.WithdrawnEnd {
+		found.generation = s.WithdrawalCount
+	}
+	return found
 }
 
 // applyCondition ends a violation of another expression or threshold than that of alarm, and the history of another definition.
@@ -75,7 +91,7 @@ func (s alarmState) applySamples(rule *Rule, samples series.Points, flaggedTimes
 		s.SampleTime = sampleTime
 		if s.IsRaised && rule.isRecovery(value) || !s.IsRaised && s.ViolationStart != 0 && sampleTime-s.ViolationStart >= int64(rule.delay) {
 			s.IsRaised = !s.IsRaised
-			transitions = append(transitions, transition{series.Point{Time: sampleTime, Value: value}, s.IsRaised})
+			transitions = append(transitions, transition{Point: series.Point{Time: sampleTime, Value: value}, isRaised: s.IsRaised})
 		}
 	}
 	if len(flaggedTimes) > 0 {

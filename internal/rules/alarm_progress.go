@@ -56,6 +56,7 @@ func (p *alarmProgress) takeInterval(now time.Time) (_ series.Interval, exists b
 	}
 	dueEnd := now.Add(maxSampleLead).UnixNano()
 	if p.state.SampleTime > dueEnd+int64(maxSampleLead) { // The clock has stepped back.
+		p.state.recordWithdrawal(p.state.SampleTime)
 		p.state, p.history, p.revision = p.state.restartAfter(now.Add(-lookback).UnixNano()), nil, nil
 	}
 	p.separateLateChanges(now)
@@ -148,9 +149,9 @@ func (p *alarmProgress) applyLiveSamples(samples series.Points, flaggedTimes []i
 	var transitions []transition
 	p.state, transitions = p.state.applySamples(p.alarm.rule, samples, flaggedTimes)
 	for _, added := range transitions {
-		events = append(events, newEvent(p.alarm, added))
+		added = p.state.assignGeneration(added)
+		p.history, events = append(p.history, added), append(events, newEvent(p.alarm, added))
 	}
-	p.history = append(p.history, transitions...)
 	p.pruneHistory(now)
 	return events
 }

@@ -209,9 +209,11 @@ func (c *modelCluster) listEvents() []event {
 
 // requireModelChanges applies the withdrawals, and also checks the state of a receiver that ignores them.
 func (c *modelCluster) requireModelChanges() {
-	actual, isRaised := map[int64]string{}, false
+	actual, isRaised, isWithdrawn := map[int64]string{}, false, map[string]bool{}
 	for _, received := range c.listEvents() {
-		if received.ActualState != "" {
+		wasWithdrawn, isKnown := isWithdrawn[received.ID]
+		require.True(c.t, isKnown == (received.ActualState != "") && !wasWithdrawn, "a receiver ignores or cannot apply the event with the ID %s", received.ID)
+		if isWithdrawn[received.ID] = isKnown; received.ActualState != "" {
 			require.Equal(c.t, received.State, actual[received.Time.UnixNano()])
 			delete(actual, received.Time.UnixNano())
 		} else if isRaised = received.State == raisedState; !received.IsRestated {
@@ -351,10 +353,32 @@ func TestHistoryIsBounded(t *testing.T) {
 	})
 }
 
-func TestRequestOmitsAWithdrawalThatALaterEventReverts(t *testing.T) {
-	first, second := event{ID: "1"}, event{ID: "2"}
-	withdrawnFirst, withdrawnSecond := event{ID: "1", ActualState: clearedState}, event{ID: "2", ActualState: clearedState}
-	changes, withdrawals := separateWithdrawals([]event{withdrawnFirst, second, first, withdrawnSecond})
-	require.Equal(t, []event{second, first}, changes)
-	require.Equal(t, []event{withdrawnSecond}, withdrawals)
+// The sag is the last sample, which a live job finds again, or an earlier one, which needs a revision.
+func TestChangeThatIsFoundAgainHasAnotherID(t *testing.T) {
+	for _, values := range [][]float64{{0, 6}, {0, 6, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startModelCluster(t, 1, newModelRule(0))
+			for offset, value := range values {
+				c.writeFrame(c.start+1+int64(offset), value, 0)
+			}
+			for range 2 {
+				c.runFor(maxLateDelay)
+				c.deleteInterval(0, series.Interval{Start: c.start + 2, End: c.start + 3})
+				c.runFor(maxLateDelay)
+				c.restart()
+				c.writePoint(0, c.start+2, 6)
+			}
+			c.runFor(maxLateDelay)
+			require.True(t, c.runner.progress[0].state.IsRaised)
+			c.requireModelChanges()
+		})
+	}
+}
+
+func TestWithdrawalHasTheStateOfALaterChangeInItsRequest(t *testing.T) {
+	withdrawn, foundAgain := event{ID: "1", State: raisedState, ActualState: clearedState}, event{ID: "1-1", State: raisedState}
+	restated := event{ID: "2", State: clearedState, IsRestated: true}
+	changes, withdrawals := separateWithdrawals([]event{withdrawn, foundAgain, restated})
+	require.Equal(t, []event{foundAgain, restated}, changes)
+	require.Equal(t, []event{{ID: "1", State: raisedState, ActualState: raisedState}}, withdrawals)
 }

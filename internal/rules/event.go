@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -17,7 +18,7 @@ const (
 
 // event is a change of the state of an alarm, or its withdrawal, as the webhook receives it.
 type event struct {
-	// ID is the same in each repetition of the event, and in its withdrawal.
+	// ID is the same in each repetition of the event, and in its withdrawal. A change that is found again after that has another.
 	ID     string `json:"id"`
 	Rule   string `json:"rule"`
 	Stream string `json:"stream"`
@@ -44,8 +45,12 @@ func formatState(isRaised bool) string {
 
 func newEvent(alarm *instance, change transition) event {
 	state := formatState(change.isRaised)
+	id := fmt.Sprintf("%s-%d-%s", alarm.output.ID, change.Time, state)
+	if change.generation > 0 {
+		id += fmt.Sprint("-", change.generation)
+	}
 	return event{
-		ID: fmt.Sprintf("%s-%d-%s", alarm.output.ID, change.Time, state), Rule: alarm.rule.Name, Stream: alarm.output.Name, State: state,
+		ID: id, Rule: alarm.rule.Name, Stream: alarm.output.Name, State: state,
 		Time: time.Unix(0, change.Time).UTC(), Value: textformat.AppendJSONFloat(nil, change.Value), Tags: alarm.output.Tags,
 	}
 }
@@ -63,16 +68,24 @@ func newRestatement(alarm *instance, change transition, now time.Time) event {
 	return created
 }
 
-// separateWithdrawals returns the changes among events, and the withdrawals that no later one of them reverts.
+// separateWithdrawals returns the changes among events, and the withdrawals. Those are applied last, so each has the latest state at its time.
 func separateWithdrawals(events []event) (changes, withdrawals []event) {
-	changes, hasLaterEvent := []event{}, map[string]bool{}
+	type sampleKey struct {
+		stream string
+		time   int64
+	}
+	changes, latestStates := []event{}, map[sampleKey]string{}
 	for _, current := range slices.Backward(events) {
+		key := sampleKey{current.Stream, current.Time.UnixNano()}
+		if !current.IsRestated {
+			latestStates[key] = cmp.Or(latestStates[key], current.ActualState, current.State)
+		}
 		if current.ActualState == "" {
 			changes = append(changes, current)
-		} else if !hasLaterEvent[current.ID] {
+		} else {
+			current.ActualState = latestStates[key]
 			withdrawals = append(withdrawals, current)
 		}
-		hasLaterEvent[current.ID] = true
 	}
 	slices.Reverse(changes)
 	slices.Reverse(withdrawals)

@@ -103,7 +103,11 @@ func (p *alarmProgress) applyRevisedSamples(ended *job, samples series.Points, f
 func (p *alarmProgress) finishRevision(now time.Time) (events []event) {
 	current, isReportedRaised := p.revision, p.state.IsRaised
 	first, end := p.history.findIndex(current.changed.Start), p.history.findIndex(current.next)
+	current.transitions = current.transitions.keepGenerations(p.history[first:end], p.state.assignGeneration)
 	withdrawn, added := p.history[first:end].subtract(current.transitions), current.transitions.subtract(p.history[first:end])
+	if len(withdrawn) > 0 {
+		p.state.recordWithdrawal(withdrawn[len(withdrawn)-1].Time)
+	}
 	if len(withdrawn)+len(added) > 0 {
 		p.history = slices.Concat(p.history[:first], current.transitions, p.history[end:])
 	}
@@ -122,7 +126,7 @@ func (p *alarmProgress) finishRevision(now time.Time) (events []event) {
 	}
 	if isReportedRaised != p.state.IsRaised {
 		known := slices.Concat(withdrawn, p.history)
-		events = append(events, newRestatement(p.alarm, transition{known[len(known)-1].Point, p.state.IsRaised}, now))
+		events = append(events, newRestatement(p.alarm, transition{Point: known[len(known)-1].Point, isRaised: p.state.IsRaised}, now))
 	}
 	p.revision = nil
 	p.pruneHistory(now)
