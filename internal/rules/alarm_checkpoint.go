@@ -33,7 +33,7 @@ func (r *alarmRunner) loadCheckpoint(now time.Time) (checkpoint alarmCheckpoint,
 	return checkpoint, err
 }
 
-// loadAlarms returns the indexes of the alarms without a record, which start at now. An alarm that checkpoint lacks revises its whole history.
+// loadAlarms returns the indexes of the alarms without a record, which start at now. An alarm that checkpoint lacks revises its downtime, and the maxRescanAge before now.
 func (r *alarmRunner) loadAlarms(checkpoint alarmCheckpoint, now time.Time) (newIndexes []int, err error) {
 	r.progress, r.saved = make([]alarmProgress, len(r.instances)), make([]savedAlarm, len(r.instances))
 	for index, alarm := range r.instances {
@@ -55,7 +55,7 @@ func (r *alarmRunner) loadAlarms(checkpoint alarmCheckpoint, now time.Time) (new
 		}
 		pending, exists := checkpoint.Pending[id]
 		if !exists {
-			pending = intervalSet{{Start: max(progress.state.HistoryStart, now.Add(-maxRevisionAge).UnixNano()), End: progress.state.SampleTime + 1}}
+			pending = intervalSet{{Start: max(progress.state.HistoryStart, now.Add(-maxRescanAge).UnixNano()), End: progress.state.SampleTime + 1}}
 		}
 		progress.changed.add(pending...)
 		progress.changed.add(series.Interval{Start: min(progress.state.SampleTime+1, now.UnixNano()), End: r.feed.findInputsEnd(index)})

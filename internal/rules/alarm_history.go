@@ -9,8 +9,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxHistoryLength limits the transitions of an alarm that a revision can withdraw.
-const maxHistoryLength = 4096
+// maxHistoryLength limits the transitions of an alarm that a revision can withdraw. minHistoryLength of them can be older than maxRescanAge.
+const (
+	maxHistoryLength = 4096
+	minHistoryLength = 128
+)
 
 // transition is the sample at which an alarm is raised or cleared.
 type transition struct {

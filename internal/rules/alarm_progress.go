@@ -37,6 +37,8 @@ type alarmProgress struct {
 	// liveJob is empty unless a live job is running, or the last one of a revision.
 	liveJob  series.Interval
 	revision *revision
+	// conflicts covers the known conflicts of the inputs after the last sample. The tails lack their other versions.
+	conflicts intervalSet
 	// hasIgnoredChange is set when a change is too old for a revision.
 	hasIgnoredChange bool
 }
@@ -156,9 +158,9 @@ func (p *alarmProgress) applyLiveSamples(samples series.Points, flaggedTimes []i
 	return events
 }
 
-// pruneHistory keeps the last transition, and what a running revision needs.
+// pruneHistory keeps what a running revision needs.
 func (p *alarmProgress) pruneHistory(now time.Time) {
-	for p.revision == nil && len(p.history) > 1 && (len(p.history) > maxHistoryLength || p.history[0].Time < now.Add(-maxRevisionAge).UnixNano()) {
+	for p.revision == nil && len(p.history) > minHistoryLength && (len(p.history) > maxHistoryLength || p.history[0].Time < now.Add(-maxRescanAge).UnixNano()) {
 		p.state.HistoryStart, p.history = max(p.state.HistoryStart, p.history[0].Time+1), p.history[1:]
 	}
 }

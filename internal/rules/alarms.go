@@ -103,6 +103,9 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 	runBatch := func(jobs []job) {
 		for _, group := range groupJobs(jobs) {
 			readError := readPoints(ctx, r.connection, group)
+			if readError == nil {
+				readError = readVersions(ctx, r.connection, group)
+			}
 			if readError != nil {
 				r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
 				task.System.Sleep(ctx, minRetryDelay)
@@ -131,6 +134,7 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 			r.reportStates(ctx)
 		})
 	})
+	group.Go(func() { r.watchConflicts(ctx) })
 	fail(consumeChanges(ctx, subscription, r.applyChanges))
 	group.Wait()
 	return cmp.Or(r.saveProgress(true), context.Cause(ctx))
@@ -139,7 +143,15 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 func (r *alarmRunner) applyChanges(batch series.ChangeBatch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.feed.applyChanges(batch.Changes, func(index int, interval series.Interval) { r.progress[index].changed.add(interval) })
+	for changes := range slices.Chunk(batch.Changes, 1) {
+		relevant := series.AllTime
+		if changes[0].Kind != series.PointsWritten { // An operator who frees the space of old samples does not deny their events.
+			relevant.Start = time.Now().Add(-maxRescanAge).UnixNano()
+		}
+		r.feed.applyChanges(changes, func(index int, interval series.Interval) {
+			r.progress[index].changed.add(intersectIntervals(interval, relevant))
+		})
+	}
 	r.cursor = batch.Cursor
 }
 
@@ -186,7 +198,7 @@ func (r *alarmRunner) takeJobs() (liveJobs, revisionJobs []job) {
 		}
 		progress := &r.progress[index]
 		if interval, isLive, exists := progress.takeRevisionJob(now); exists {
-			if taken := (job{index: index, instance: progress.alarm, interval: interval, revision: progress.revision, isLive: isLive}); isLive {
+			if taken := (job{index: index, instance: progress.alarm, interval: interval, revision: progress.revision, isLive: isLive, needsVersions: true}); isLive {
 				liveJobs = append(liveJobs, taken)
 			} else {
 				revisionJobs = append(revisionJobs, taken)
@@ -194,6 +206,9 @@ func (r *alarmRunner) takeJobs() (liveJobs, revisionJobs []job) {
 		}
 		if interval, exists := progress.takeInterval(now); exists {
 			taken := r.feed.newJob(index, interval)
+			if progress.conflicts.remove(series.Interval{Start: series.MinTime, End: interval.Start}); len(progress.conflicts) > 0 && progress.conflicts[0].Start < interval.End {
+				taken.points, taken.needsVersions = nil, true
+			}
 			if taken.isLive = true; taken.points == nil { // A query can complete earlier samples with points that the subscription has yet to report.
 				taken.interval.Start = max(progress.state.SampleTime+1, interval.Start-int64(maxJobSpan))
 			}
@@ -212,7 +227,7 @@ func (r *alarmRunner) finishJobs(ctx context.Context, jobs []job, readError erro
 		} else {
 			hasEvents = r.evaluateJob(ctx, &jobs[offset]) || hasEvents
 		}
-		jobs[offset].points = nil
+		jobs[offset].points, jobs[offset].versions = nil, nil
 	}
 	if !hasEvents {
 		return nil
@@ -241,12 +256,13 @@ func (r *alarmRunner) evaluateJob(ctx context.Context, current *job) (hasEvents 
 		r.reportFailure(ctx, "an alarm has no samples", err)
 	}
 	samples = selectPoints(samples, current.checkStatusWords(samples.Times, nil))
-	flaggedTimes := current.listFlaggedTimes()
+	flaggedTimes, otherSamples := current.listFlaggedTimes(), current.evaluateVersions()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	progress, now := &r.progress[current.index], time.Now()
 	var events []event
-	if samples = progress.selectUnflaggedSamples(current, samples, now); current.revision == nil {
+	samples = current.instance.rule.mergeWorstSamples(progress.selectUnflaggedSamples(current, samples, now), otherSamples)
+	if current.revision == nil {
 		events = progress.applyLiveSamples(samples, flaggedTimes, now)
 	} else if current.revision == progress.revision {
 		events = progress.applyRevisedSamples(current, samples, flaggedTimes, now)

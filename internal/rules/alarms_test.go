@@ -17,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -294,6 +295,48 @@ func TestAlarmEvaluatesALongDowntimeAndItsBacklog(t *testing.T) {
 		c.runFor(5 * correctionDelay)
 		c.requireModelChanges()
 		require.Len(t, c.listEvents(), 4)
+	})
+}
+
+func TestAlarmEvaluatesSamplesThatAreDaysLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startModelCluster(t, 1, newModelRule(0))
+		for offset, value := range []float64{6, 0} {
+			c.writeFrame(c.start+1+int64(offset), value, 0)
+		}
+		c.runTick()
+		time.Sleep(72 * time.Hour)
+		c.writeFrame(time.Now().UnixNano(), 0, 0)
+		c.runTick()
+		c.writeFrame(c.start+int64(time.Hour), 6, 0)
+		c.runFor(5 * correctionDelay)
+		c.requireModelChanges()
+		require.Len(t, c.listEvents(), 4)
+
+		c.deleteInterval(0, series.Interval{Start: series.MinTime, End: c.start + int64(2*time.Hour)})
+		c.runFor(5 * correctionDelay)
+		require.Len(t, c.listEvents(), 4, "the deletion of old samples withdraws nothing")
+	})
+}
+
+func TestKnownIssueOldBacklogDuringADowntime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startModelCluster(t, 1, newModelRule(0))
+		c.writeFrame(c.start+1, 0, 0)
+		c.runTick()
+		time.Sleep(72 * time.Hour)
+		c.writeFrame(time.Now().UnixNano(), 0, 0)
+		c.runTick()
+		require.NoError(t, c.runner.saveProgress(true))
+		time.Sleep(2 * maxClockOffset)
+		c.writeFrame(c.start+int64(time.Hour), 6, 0)
+		c.restart()
+		c.runFor(10 * correctionDelay)
+		var err error
+		if require.Empty(t, c.runner.progress[0].listPending()); len(c.listEvents()) == 0 {
+			err = errors.New("the backlog has raised no alarm")
+		}
+		expectedfailure.RequireFailure(t, err, "raised no alarm")
 	})
 }
 

@@ -34,6 +34,9 @@ type job struct {
 	// revision is nil unless the job is a step of one. isLive is set if the job is the liveJob of its instance.
 	revision *revision
 	isLive   bool
+	// needsVersions is set if the job of an alarm must read versions.
+	needsVersions bool
+	versions      []runVersion
 }
 
 // observeExpiry returns a client whose reads fill expiredBefore.

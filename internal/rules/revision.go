@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// Changes of samples that are older than maxRevisionAge are ignored, so that an import of history raises no alarms.
-	maxRevisionAge = 24 * time.Hour
+	// maxRescanAge bounds what an alarm reads without a reported write: after a deletion, after the loss of its cursor, and to find conflicts.
+	maxRescanAge = 24 * time.Hour
 	// A job of a revision covers at most maxRevisionStep. A long interval is divided into revisions of revisionSpan, which deliver their events separately.
 	maxRevisionStep = time.Minute
 	revisionSpan    = 5 * time.Minute
+	// A job that follows one without a sample covers up to maxGapStep.
+	maxGapStep = 15 * time.Minute
 )
 
 // revision evaluates an alarm again from the start of a changed interval, until its state equals the former one, or it reaches the last sample.
@@ -24,17 +26,19 @@ type revision struct {
 	state       alarmState
 	transitions history
 	isRunning   bool
+	// isInGap is set if the last job had no sample.
+	isInGap bool
 	// hasReachedEnd is set once a job has extended to the last sample. The next one then suspends the live jobs, which would otherwise stay ahead.
 	hasReachedEnd bool
 }
 
 // startRevision takes the start of the newest due interval, if there is one.
-func (p *alarmProgress) startRevision(now time.Time) {
+func (p *alarmProgress) startRevision() {
 	rule := p.alarm.rule
 	for p.revision == nil && len(p.due) > 0 {
 		newest := p.due[len(p.due)-1]
 		p.due = p.due[:len(p.due)-1]
-		revisable := series.Interval{Start: max(p.state.HistoryStart, now.Add(-maxRevisionAge).UnixNano()), End: p.state.SampleTime + 1}
+		revisable := series.Interval{Start: p.state.HistoryStart, End: p.state.SampleTime + 1}
 		p.hasIgnoredChange = p.hasIgnoredChange || max(newest.Start, p.state.ConditionStart) < min(newest.End, revisable.Start)
 		p.changed.add(intersectIntervals(newest, series.Interval{Start: revisable.End, End: series.EndOfTime}))
 		changed := intersectIntervals(newest, revisable)
@@ -51,12 +55,16 @@ func (p *alarmProgress) startRevision(now time.Time) {
 // takeRevisionJob returns a job that needs a query. If isLive, it has set liveJob.
 func (p *alarmProgress) takeRevisionJob(now time.Time) (interval series.Interval, isLive, exists bool) {
 	p.releaseIntervals(now)
-	p.startRevision(now)
+	p.startRevision()
 	current := p.revision
 	if current == nil || current.isRunning {
 		return interval, false, false
 	}
-	interval = series.Interval{Start: current.next, End: min(current.next+int64(maxRevisionStep), p.state.SampleTime+1)}
+	step := maxRevisionStep
+	if current.isInGap {
+		step = maxGapStep
+	}
+	interval = series.Interval{Start: current.next, End: min(current.next+int64(step), p.state.SampleTime+1)}
 	if current.next < current.changed.End { // The state is usually the former one at the first unchanged sample.
 		interval.End = min(interval.End, current.changed.End+int64(lookback))
 	}
@@ -86,6 +94,7 @@ func (p *alarmProgress) applyRevisedSamples(ended *job, samples series.Points, f
 		p.cancelRevision(now)
 		return nil
 	}
+	current.isInGap = len(samples.Times) == 0
 	if start := current.changed.Start; current.next <= start {
 		current.state, _ = current.state.applySamples(rule, slicePoints(samples, series.Interval{Start: series.MinTime, End: start}), flaggedTimes)
 		current.state.IsRaised, samples = p.wasRaisedBefore(start), slicePoints(samples, series.Interval{Start: start, End: series.EndOfTime})

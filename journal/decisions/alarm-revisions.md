@@ -33,7 +33,7 @@ The alarm's stream could have been the history. But it lags behind its queue, an
 
 A receiver of 0.5.0 drops repeated IDs and keeps the last state. Withdrawals therefore have their own key, which it ignores, and a restatement with a new ID corrects its state.
 
-The limit of 24 hours keeps an import of history from paging anyone, and bounds the reads after a downtime.
+A limit of 24 hours first kept an import of history from paging anyone. It also lost the alarms of a long backlog, and [now applies](../bugs/rules/repeated-times-and-old-samples.md) only to deletions and to reads without a reported write.
 
 ## Measurements
 

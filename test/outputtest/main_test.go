@@ -44,7 +44,7 @@ func TestOutputs(t *testing.T) {
 	t.Run("unsuitable", f.testUnsuitableDevices)
 	t.Run("foreign", f.testForeignChangesOfADerivedStream)
 	t.Run("late", f.testLateSamples)
-	t.Run("KnownIssueRepeatedTimes", f.testRepeatedTimes)
+	t.Run("repeated", f.testRepeatedTimes)
 	t.Run("renamed", f.testRenamedRule)
 	t.Run("duplicates", f.testDuplicateCollectors)
 	t.Run("ratio", f.testChangedRatio)

@@ -3,7 +3,6 @@
 package outputtest
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func formatAlarm(name, expression string, receiver *webhook, keys string) string {
@@ -172,22 +170,41 @@ func (f *fixture) testLateSamples(t *testing.T) {
 	}
 }
 
-// The frames after a backward step of a clock are a later run. The last sample is late, so its event follows a revision of their times.
+// The frames after a backward step of a clock are a later run. Its sample 55 is flagged, and its 54 has a time that the first run flags.
 func (f *fixture) testRepeatedTimes(t *testing.T) {
-	value, receiver := newStream("alarm/repeated/value"), startWebhook(t)
+	value, status, receiver := newStream("alarm/repeated/value"), newStream("alarm/repeated/status"), startWebhook(t)
+	f.writePoints(t, status, []int64{1}, 0)
 	f.writePoints(t, value, []int64{1}, 60)
 	f.startCommand(t, "rules", writeFile(t, formatAlarm("repeated", strconv.Quote(value.Name), receiver, "below = 59"))).waitForLog(t, "evaluating alarms")
-	start := time.Now().UnixNano()
-	clustertest.WriteRun(t, f.connection, series.MakeRunID(1, 1), value.Name, []int64{start, start + 1, start + 4}, []float64{60, 60, 58})
-	receiver.waitForEvents(t, "raised 58")
-	clustertest.WriteRun(t, f.connection, series.MakeRunID(2, 2), value.Name, []int64{start, start + 1, start + 3}, []float64{57, 60, 56})
-	hasValue := func(expected float64) bool {
-		return slices.ContainsFunc(receiver.listEvents(), func(event alarmEvent) bool { return event.Value == expected })
+	start, first, second := time.Now().UnixNano(), series.MakeRunID(1, 1), series.MakeRunID(2, 2)
+	writeFrames := func(run series.RunID, start int64, words, values []float64) {
+		times := make([]int64, len(values))
+		for index := range times {
+			times[index] = start + int64(index)
+		}
+		clustertest.WriteRun(t, f.connection, run, status.Name, times, words)
+		clustertest.WriteRun(t, f.connection, run, value.Name, times, values)
 	}
-	require.Eventually(t, func() bool { return hasValue(56) }, waitTimeout, pollInterval)
-	var err error
-	if !hasValue(57) {
-		err = errors.New("the repeated time has raised no alarm")
+	findEvent := func(expected float64) (found alarmEvent) {
+		require.Eventually(t, func() bool {
+			events := receiver.listEvents()
+			index := slices.IndexFunc(events, func(event alarmEvent) bool { return event.Value == expected && event.State == "raised" })
+			if index >= 0 {
+				found = events[index]
+			}
+			return index >= 0
+		}, waitTimeout, pollInterval, "the sample %v has raised no alarm", expected)
+		return found
 	}
-	expectedfailure.RequireFailure(t, err, "raised no alarm")
+	writeFrames(first, start, []float64{0, 0, 0, 0, 0, 0, 0x8000}, []float64{60, 60, 60, 60, 58, 60, 0})
+	receiver.waitForEvents(t, "raised 58", "cleared 60")
+	writeFrames(second, start, []float64{0, 0, 0x8000, 0, 0, 0, 0}, []float64{57, 60, 55, 60, 60, 60, 54})
+	repeated := findEvent(57)
+	findEvent(54)
+	require.False(t, slices.ContainsFunc(receiver.listEvents(), func(event alarmEvent) bool { return event.Value == 55 }), "a flagged sample has raised the alarm")
+	require.False(t, receiver.isWithdrawn(findEvent(58)))
+
+	_, err := f.connection.PreferRun(t.Context(), []series.StreamID{value.ID, status.ID}, series.AllTime, first)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return receiver.isWithdrawn(repeated) }, waitTimeout, pollInterval)
 }

@@ -139,6 +139,15 @@ func (q *Quantity) describeResult(name string) series.Stream {
 	return series.Stream{ID: q.inputs[0].stream.ID, Name: name, Tags: tags}
 }
 
+// AddStatusIDs stores the status stream of each input of q that has one in statusIDs, by the ID of that input.
+func (q *Quantity) AddStatusIDs(statusIDs map[series.StreamID]series.StreamID) {
+	for _, input := range q.inputs {
+		if input.hasStatus() {
+			statusIDs[input.stream.ID] = input.status.ID
+		}
+	}
+}
+
 // ListInputIDs returns the distinct streams that a scan of quantities reads.
 func ListInputIDs(quantities []*Quantity) []series.StreamID {
 	var ids []series.StreamID
