@@ -262,9 +262,10 @@ func (r *alarmRunner) evaluateJob(ctx context.Context, current *job) (hasEvents 
 	progress, now := &r.progress[current.index], time.Now()
 	var events []event
 	samples = current.instance.rule.mergeWorstSamples(progress.selectUnflaggedSamples(current, samples, now), otherSamples)
-	if current.revision == nil {
+	switch current.revision {
+	case nil:
 		events = progress.applyLiveSamples(samples, flaggedTimes, now)
-	} else if current.revision == progress.revision {
+	case progress.revision:
 		events = progress.applyRevisedSamples(current, samples, flaggedTimes, now)
 	}
 	if current.isLive {

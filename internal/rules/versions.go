@@ -1,20 +1,20 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/series"
 )
 
 // runVersion is the frames of a run that is not preferred, as after a backward step of a device's clock.
 // They are measurements too, so the sample of an alarm at one time is the worst of all its versions.
 type runVersion struct {
-	// intervals has the conflicts of the run, in time order.
+	// intervals has the conflicts of the run, in the order of their starts. They can overlap.
 	intervals []series.Interval
 	// points replaces job.points.
 	points []series.Points
@@ -72,8 +72,9 @@ func (j *job) readRuns(ctx context.Context, connection *client.Client, conflicts
 		return err
 	}
 	for _, run := range slices.SortedFunc(maps.Keys(intervalsByRun), series.RunID.Compare) {
-		intervals := intervalset.Merge(intervalsByRun[run])
-		points, err := connection.WithRun(run).RawMany(ctx, ids, j.instance.addMargins(uniteIntervals(intervals[0], intervals[len(intervals)-1])))
+		intervals := intervalsByRun[run]
+		slices.SortFunc(intervals, func(first, second series.Interval) int { return cmp.Compare(first.Start, second.Start) })
+		points, err := connection.WithRun(run).RawMany(ctx, ids, j.instance.addMargins(j.interval))
 		if err != nil {
 			return err
 		}
@@ -116,6 +117,7 @@ func (j *job) evaluateVersions() (worst series.Points) {
 		var conflicting series.Points
 		for _, interval := range version.intervals {
 			part := slicePoints(samples, interval)
+			samples = slicePoints(samples, series.Interval{Start: interval.End, End: series.EndOfTime})
 			conflicting.Times, conflicting.Values = append(conflicting.Times, part.Times...), append(conflicting.Values, part.Values...)
 		}
 		worst = j.instance.rule.mergeWorstSamples(worst, conflicting)
