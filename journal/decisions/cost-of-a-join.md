@@ -28,8 +28,9 @@ The third case gains nothing, because a listing of 4,096 ranges is cheap, and th
 A batch took those 10 s even when it copied almost nothing, so it stayed at about 400 ranges, which are one round of walks. Batches now grow up to 5 minutes, and 64 walks run at once.
 `TestJoinWithSlowWalksStillGrowsItsBatches` has that case. The figures above are from before this change.
 
-**What stands in the way.** A changed range costs at least two reads, for its catalog in each store: the third case had 2.2 requests for each range. A batch walks before it copies, and the rate does not accumulate meanwhile.
-So the second case suggests that a join of 65,536 changed ranges reaches half of 200 MiB/s only from about 4 GB on.
+**What stands in the way.** A changed range costs at least two reads, for its catalog in each store: the third case had 2.2 requests for each range. The walks of a batch once preceded all of its copies, and the rate does not accumulate.
+At 96 M points/s, a join then took about 255 s for 18 GiB, of which the rate explains 92 s. Each walk now starts its own copies. In `TestJoinCopiesWhileItWalks`, where both take 80 s on a fake clock, the join fell from 172 to 112 s.
+A join still takes at least as long as its walks, and was not measured on separate machines again.
 
 **The exclusion of a lost store** took 4.8 s on separate machines. It waited 3 s for voters that were lost with the site, and then each node with a blocked flush listed the whole config store.
 Both are gone, which `TestExclusionWaitsForNoSealedVoterAndListsNoRange` requires. In `TestScenarioSiteIsLostWithItsStore`, it takes 3.3 to 3.6 s: the time until the next request, 1 s until that is suspected, and 2.25 s for the tests.

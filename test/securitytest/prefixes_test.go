@@ -30,6 +30,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // firstTime is in 2023. Each stream has points at its first three seconds.
@@ -240,6 +241,7 @@ func (c *securedCluster) testPrefixes(t *testing.T) {
 	t.Run("ReusedID", func(t *testing.T) { c.checkReusedID(t, restricted) })
 	t.Run("RefusedTagUpdate", func(t *testing.T) { c.checkRefusedTagUpdate(t, restricted) })
 	t.Run("RequestMark", func(t *testing.T) { c.checkRequestMark(t, restricted) })
+	t.Run("KnownIssueSharedProducer", func(t *testing.T) { c.checkSharedProducer(t, restricted) })
 	list, err := c.runCommand(t, secret, "snapshot", "list")
 	require.NoError(t, err)
 	require.Regexp(t, `(?m)^current .* - +- +-$`, list)
@@ -337,6 +339,26 @@ func (c *securedCluster) checkRequestMark(t *testing.T, s *session) {
 		require.NoError(t, conn.Receive(response))
 	}
 	require.Equal(t, string(series.CodeForbidden), response.Refusal.GetCode(), "%v", response)
+}
+
+// checkSharedProducer lets s use the producer of the administrator. The cluster cannot tell that from one client that has changed its token.
+func (c *securedCluster) checkSharedProducer(t *testing.T, s *session) {
+	producer, number := rand.Uint64(), time.Now().UnixNano()
+	sendWrite := func(sender *session, number int64) error {
+		body := strings.NewReader(`{"streams": [{"name": "grid/sub7/shared", "times": [1], "values": [1]}]}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, sender.url+"/v1/write", body)
+		require.NoError(t, err)
+		request.Header.Set("Phasordb-Attempt", fmt.Sprintf("producer=%d&number=%d", producer, number))
+		response, err := sender.dialer.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the write has the status %d", response.StatusCode)
+		}
+		return nil
+	}
+	require.NoError(t, sendWrite(s, number+1))
+	expectedfailure.RequireFailure(t, sendWrite(c.admin, number), "status 503")
 }
 
 // listForgedStreams returns the other streams, and their IDs under names within the prefixes.

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/retry"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
@@ -58,6 +59,8 @@ type copier struct {
 	lastState        *cluster.State
 	continuity       *continuityCheck
 	walkers, copiers *workerPool
+	// These have maxConcurrentObjects and maxCopyingWalks tokens.
+	runningObjects, copyingWalks task.Semaphore
 
 	mutex    sync.Mutex
 	progress cluster.Store
@@ -76,6 +79,7 @@ func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, st
 		Service: s, journal: journal, destination: joiningStore{s.Stores.FindMember(joining.Name)}, trees: s.NewTreeStore(s.Stores), base: base,
 		lastState: state, continuity: s.newContinuityCheck(joining), isComplete: map[string]bool{}, progress: joining,
 		walkers: s.newWorkerPool(journal, joining, maxConcurrentWalks), copiers: s.newWorkerPool(journal, joining, maxConcurrentCopies),
+		runningObjects: s.Scheduler.NewSemaphore(maxConcurrentObjects), copyingWalks: s.Scheduler.NewSemaphore(maxCopyingWalks),
 	}
 }
 
@@ -286,12 +290,11 @@ func (c *copier) copyRanges(ctx context.Context, batch rangeBatch) error {
 // missing both before and after a check of the sources.
 func (c *copier) copyTrees(ctx context.Context, roots, bases [][]byte) error {
 	for attempt := 1; ; attempt++ {
-		found, err := c.findDifference(ctx, roots, bases)
-		if err != nil {
-			return err
+		found, incompleteSizes, err := c.copyDifference(ctx, roots, bases)
+		if err == nil {
+			err = cmp.Or(findShortObject(incompleteSizes, found.minSizeByName), found.damage)
 		}
-		hasOmissions, err := c.copyObjects(ctx, found.minSizeByName)
-		if err := cmp.Or(err, found.damage); err != nil || attempt == 2 || (!hasOmissions && !found.hasMissed) {
+		if err != nil || attempt == 2 || (len(incompleteSizes) == 0 && !found.hasMissed) {
 			return err
 		}
 		if err := c.Stores.RequireCurrent(ctx, c.lastState); err != nil {
@@ -300,28 +303,38 @@ func (c *copier) copyTrees(ctx context.Context, roots, bases [][]byte) error {
 	}
 }
 
-// findDifference reads nothing for an unchanged range.
-func (c *copier) findDifference(ctx context.Context, roots, bases [][]byte) (difference, error) {
+// copyDifference reads nothing for an unchanged range. It copies each object after the first walk that finds it, while the other walks continue.
+// incompleteSizes is that of copyObjects.
+func (c *copier) copyDifference(ctx context.Context, roots, bases [][]byte) (_ difference, incompleteSizes map[string]int64, _ error) {
+	if len(c.isComplete) > maxRememberedObjects {
+		clear(c.isComplete)
+	}
 	var changedRoots, changedBases [][]byte
 	for index, root := range roots {
 		if !treewalk.HasSameBlobs(root, bases[index]) {
 			changedRoots, changedBases = append(changedRoots, root), append(changedBases, bases[index])
 		}
 	}
-	total := difference{minSizeByName: map[string]int64{}}
+	total, incompleteSizes := difference{minSizeByName: map[string]int64{}}, map[string]int64{}
 	walkCount := (len(changedRoots) + rangesPerWalk - 1) / rangesPerWalk
-	err := c.Scheduler.ForEach(ctx, walkCount, maxConcurrentWalks, func(ctx context.Context, index int) error {
+	err := c.Scheduler.ForEach(ctx, walkCount, max(walkCount, 1), func(ctx context.Context, index int) error {
 		start, end := index*rangesPerWalk, min((index+1)*rangesPerWalk, len(changedRoots))
 		found, err := c.walkOnAnyNode(ctx, changedRoots[start:end], changedBases[start:end])
+		if err != nil {
+			return err
+		}
 		c.mutex.Lock()
-		defer c.mutex.Unlock()
 		total.damage, total.hasMissed = cmp.Or(total.damage, found.damage), total.hasMissed || found.hasMissed
 		for name, minSize := range found.minSizeByName {
-			total.minSizeByName[name] = max(total.minSizeByName[name], minSize)
+			previous, isKnown := total.minSizeByName[name]
+			if total.minSizeByName[name] = max(previous, minSize); isKnown || c.isComplete[name] {
+				delete(found.minSizeByName, name)
+			}
 		}
-		return err
+		c.mutex.Unlock()
+		return c.copyObjects(ctx, found.minSizeByName, incompleteSizes)
 	})
-	return total, err
+	return total, incompleteSizes, err
 }
 
 func (c *copier) walkOnAnyNode(ctx context.Context, roots, bases [][]byte) (found difference, _ error) {

@@ -77,6 +77,7 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 	var joinTime, reasonTime time.Time
 	var joinDelay time.Duration
 	var lastError string
+	cleaner := &fullStoreCleaner{Service: s, member: member, isExamined: map[string]bool{}}
 	getStore := func() (cluster.Store, bool) { return s.Stores.GetList(s.ConfigStore.Snapshot()).FindStore(member.Name) }
 	for ctx.Err() == nil {
 		var err error
@@ -101,6 +102,11 @@ func (s *Service) runJoinsOf(ctx context.Context, journal cluster.JournalID, mem
 			} else if s.Scheduler.Since(reasonTime).Abs() >= reasonInterval && (errors.As(err, new(refusal)) || errors.Is(err, storeset.ErrOutdated)) {
 				reasonTime = s.Scheduler.Now()
 				_, _ = s.ConfigStore.Update(ctx, cluster.RecordStoreReason(store, err.Error())) // The next attempt repeats it.
+			}
+		}
+		if err != nil && !errors.Is(err, errTestTimeout) && isListed && !store.AwaitsCheckpoint {
+			if err := cleaner.freeIfFull(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot free a full object store; retrying", "store", member.Name, "error", err)
 			}
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != lastError {

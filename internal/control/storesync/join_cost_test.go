@@ -112,6 +112,36 @@ func TestJoinWithSlowWalksStillGrowsItsBatches(t *testing.T) {
 	})
 }
 
+// Walks and copies each take about the same time, and the one batch after the first two has most of both.
+func TestJoinCopiesWhileItWalks(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const rangeCount, rangesPerFlush, walkDuration = 2048, 8, 10 * time.Second
+		f := newEmptyFixture(t, createMemoryVolume, rangeCount)
+		f.flushTogether(rangeCount, 3)
+		f.excludeTarget()
+		f.flushTogether(rangesPerFlush, 3)
+		newTreeStore := f.NewTreeStore
+		f.NewTreeStore = func(objects objectstore.Store) TreeStore { return slowWalker{newTreeStore(objects), walkDuration} }
+		expectedWalks := rangeCount / rangesPerWalk / maxLocalShares * walkDuration
+		objectCount := len(f.listTreeObjects(f.source)) - len(f.listTreeObjects(f.target))
+		f.CopyBytesPerSecond = int64(objectCount) * requestCostBytes / int64(expectedWalks/time.Second)
+		startTime := time.Now()
+		f.measureJoin()
+		t.Log(time.Since(startTime), "for walks and copies of", expectedWalks, "each")
+		require.Less(t, time.Since(startTime), expectedWalks*7/4)
+	})
+}
+
+type slowWalker struct {
+	TreeStore
+	duration time.Duration
+}
+
+func (w slowWalker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (tree.UnsharedObjects, error) {
+	task.System.Sleep(ctx, w.duration)
+	return w.TreeStore.ListUnsharedObjects(ctx, roots, bases, baseObjects)
+}
+
 // fakeWorkers is the other nodes of a fixture, which share its stores.
 type fakeWorkers struct {
 	peer.Network

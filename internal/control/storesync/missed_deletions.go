@@ -28,24 +28,35 @@ func (s *Service) hintMissedDeletions(ctx context.Context, journal cluster.Journ
 	if err != nil || len(infos) == 0 {
 		return err
 	}
-	var merged treewalk.GarbageHints
+	merged, readCount, err := s.readMissedDeletions(ctx, infos)
+	if err != nil {
+		return err
+	}
+	objectPrefix, settle := s.Pins.BeginFlush(journal)
+	err = s.Stores.Put(ctx, treewalk.HintPrefix+objectPrefix, treewalk.EncodeHints(merged))
+	if settle(); err != nil {
+		return err
+	}
 	var mergedNames []string
-	for index, objectCount := 0, 0; index < len(infos) && index < maxMergedLists && objectCount < maxHintedObjects; index++ {
-		data, err := objectstore.ReadListed(ctx, s.Stores, infos[index])
+	for _, info := range infos[:readCount] {
+		mergedNames = append(mergedNames, info.Name)
+	}
+	return s.Stores.Delete(ctx, mergedNames)
+}
+
+// readMissedDeletions merges the first readCount lists of infos, and at least one.
+func (s *Service) readMissedDeletions(ctx context.Context, infos []objectstore.ObjectInfo) (merged *treewalk.GarbageHints, readCount int, _ error) {
+	merged = new(treewalk.GarbageHints)
+	for objectCount := 0; readCount < len(infos) && readCount < maxMergedLists && objectCount < maxHintedObjects; readCount++ {
+		data, err := objectstore.ReadListed(ctx, s.Stores, infos[readCount])
 		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-			return err
+			return nil, 0, err
 		}
 		if hints, err := treewalk.ParseHints(data); err == nil { // The collector's sweep finds the objects of a damaged list.
 			names := hints.ListObjects()
 			merged.AddObjects(names...)
 			objectCount += len(names)
 		}
-		mergedNames = append(mergedNames, infos[index].Name)
 	}
-	objectPrefix, settle := s.Pins.BeginFlush(journal)
-	err = s.Stores.Put(ctx, treewalk.HintPrefix+objectPrefix, treewalk.EncodeHints(&merged))
-	if settle(); err != nil {
-		return err
-	}
-	return s.Stores.Delete(ctx, mergedNames)
+	return merged, readCount, nil
 }

@@ -1,7 +1,6 @@
 package storesync
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,6 +27,8 @@ const (
 	// maxConcurrentCopies applies to all nodes together. maxConcurrentObjects adds those that are being looked up, or that wait for the rate.
 	maxConcurrentCopies  = 64
 	maxConcurrentObjects = 2 * maxConcurrentCopies
+	// maxCopyingWalks bounds the goroutines that wait for those limits.
+	maxCopyingWalks = 16
 	// requestCostBytes is what an object counts toward the rate, in addition to the bytes that are copied.
 	requestCostBytes = 64 << 10
 	// maxRememberedObjects bounds the names that later ranges need not look up again.
@@ -60,14 +61,19 @@ func (s joiningStore) Put(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-// copyObjects copies those of the named objects of trees that the destination lacks as a whole. It returns an error
-// for damage if one stays below its size, and hasOmissions if one stays incomplete at all.
-func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64) (hasOmissions bool, damage error) {
-	if len(c.isComplete) > maxRememberedObjects {
-		clear(c.isComplete)
+// copyObjects copies those of the named objects of trees that the destination lacks as a whole.
+// It adds the size of each one that stays incomplete to incompleteSizes, which the mutex guards.
+func (c *copier) copyObjects(ctx context.Context, minSizeByName, incompleteSizes map[string]int64) error {
+	if !c.copyingWalks.AcquireUnlessDone(ctx) {
+		return ctx.Err()
 	}
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(minSizeByName)), func(name string) bool { return c.isComplete[name] })
-	err := c.Scheduler.ForEach(ctx, len(names), maxConcurrentObjects, func(ctx context.Context, index int) error {
+	defer c.copyingWalks.Release()
+	names := slices.Sorted(maps.Keys(minSizeByName))
+	return c.Scheduler.ForEach(ctx, len(names), maxConcurrentObjects, func(ctx context.Context, index int) error {
+		if !c.runningObjects.AcquireUnlessDone(ctx) {
+			return ctx.Err()
+		}
+		defer c.runningObjects.Release()
 		name := names[index]
 		if err := c.waitForRate(ctx, requestCostBytes); err != nil {
 			return err
@@ -82,13 +88,21 @@ func (c *copier) copyObjects(ctx context.Context, minSizeByName map[string]int64
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.isComplete[name], hasOmissions = isComplete, hasOmissions || !isComplete; !isComplete && size < minSizeByName[name] {
-			damage = cmp.Or[error](damage, series.Errorf(series.CodeDataLoss,
-				"object %q has %d bytes in the object stores, expected at least %d", name, size, minSizeByName[name]))
+		if c.isComplete[name] = isComplete; !isComplete {
+			incompleteSizes[name] = size
 		}
 		return nil
 	})
-	return hasOmissions, cmp.Or(err, damage)
+}
+
+// findShortObject returns an error for damage if an incomplete object ends before a needed blob.
+func findShortObject(incompleteSizes, minSizeByName map[string]int64) error {
+	for _, name := range slices.Sorted(maps.Keys(incompleteSizes)) {
+		if size := incompleteSizes[name]; size < minSizeByName[name] {
+			return series.Errorf(series.CodeDataLoss, "object %q has %d bytes in the object stores, expected at least %d", name, size, minSizeByName[name])
+		}
+	}
+	return nil
 }
 
 // copyOnAnyNode is copyTreeObject. It waits for the rate to permit minSize bytes before the copy, and the rest after it.

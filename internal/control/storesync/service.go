@@ -2,7 +2,8 @@
 // the node with the oldest open journal adds, refills and readmits stores.
 //
 // Invariant: a synchronized store has every object that a committed root or a complete snapshot reaches, and every
-// store has the objects of the head of its own chain. No clock or test decides either: a wrong suspicion only costs a copy.
+// store has the objects of the head of its own chain, apart from the expired and deleted data of a full one.
+// No clock or test decides either: a wrong suspicion only costs a copy.
 package storesync
 
 import (
@@ -55,6 +56,8 @@ type TreeStore interface {
 	ListPendingObjects(ctx context.Context, roots [][]byte) (minSizeByName map[string]int64, _ error)
 	HasCompleteCopy(ctx context.Context, name string, copies objectstore.Store) (bool, error)
 	ReadObject(ctx context.Context, name string) ([]byte, error)
+	VisitObjectIndexes(ctx context.Context, names []string, visit func([]*tree.ObjectIndex) error) error
+	SelectObsoleteObjects(ctx context.Context, indexes []*tree.ObjectIndex, roots [][]byte) (names []string, _ error)
 }
 
 // Dependencies are a Service's access to its node.

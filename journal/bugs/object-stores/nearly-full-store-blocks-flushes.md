@@ -6,4 +6,4 @@
 - **Fix:** every upload records its failure, and only the beginning of a join erases that. The voters upload as many bytes as were refused. A joining store leaves at its first refusal, without a vote.
 - **Test:** `TestScenarioNearlyFullStoreLeavesAndDelaysNoFlush`.
 - **Cost:** up to three uploads of at most 32 MiB for a vote. A node of release 0.5.0 still votes with one byte.
-- **Not fixed:** an absent store receives no deletions, so a shorter retention does not free a full one.
+- **Later:** [a shorter retention frees a full store](full-store-cannot-be-freed.md).
