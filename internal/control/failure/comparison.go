@@ -40,6 +40,11 @@ const (
 	// ranges would make their next owner as slow, so it gets busyTolerance, the time for a full window of writes.
 	minBusyBytesPerSecond = 4 << 20
 	busyTolerance         = 250 * time.Millisecond
+
+	// A node that has received ranges drains their backlog for up to backlogTime, with more writes in flight than its peers.
+	// Another takeover would add to that backlog, so its tolerances rise by backlogCostFactor times what load adds to the cost of one.
+	backlogTime       = 10 * time.Second
+	backlogCostFactor = 2
 )
 
 // baseTolerances has the resolution of each measurement. A transfer also needs a watch event and a read.
@@ -84,10 +89,14 @@ func (g *group) listReferenceNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n.silentDomain != nil })
 }
 
+func listOwners(nodes []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.rangeCount == 0 })
+}
+
 // selectOwners returns those of nodes that have ranges, or all if those are on too few hosts to be each other's reference.
 // A node without ranges commits nothing, so beside a returning site or a standby, every owner would look slow.
 func selectOwners(nodes []*node) []*node {
-	owners := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.rangeCount == 0 })
+	owners := listOwners(nodes)
 	domains := map[cluster.Location]bool{}
 	for _, n := range owners {
 		domains[n.domain] = true
@@ -114,8 +123,9 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 	// The rate of a slow node is below its load, so each takeover costs at least that of the median node.
 	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
 	addedCost := cost - takeoverCost + time.Duration(max(len(d.nodes)-baseCostNodeCount, 0))*costPerNode
+	lacksPauses := d.lacksPauses(g)
 	for _, n := range g.nodes {
-		n.pauseAllowance = n.host.computePauseAllowance(d.sharedPause, addedCost+n.distances.timing.GetHandoffTime())
+		n.pauseAllowance = n.host.computePauseAllowance(d.sharedPause, addedCost+n.distances.timing.GetHandoffTime(), lacksPauses)
 	}
 	g.findSilentDomains()
 	references := g.listReferenceNodes()
@@ -126,6 +136,9 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 		margins[measured] = medians[measured] + (toleranceFactor-1)*present[measured]
 	}
 	margins[configStorePath] = max(margins[configStorePath], toleranceFactor*d.commitLatency.getPeak())
+	if g.updateCongestion(elapsed, references) {
+		margins[commitPath], margins[configStorePath] = max(margins[commitPath], congestionAllowance), max(margins[configStorePath], congestionAllowance)
+	}
 	silenceLimit := maxSilence + (cost-takeoverCost)/silenceCostDivisor
 	maxOverdue := silenceLimit + toleranceFactor*getLowerMedian(references, func(n *node) time.Duration { return n.overdue })
 	typicalLag := getLowerMedian(references, func(n *node) time.Duration { return n.replicaPeak })
@@ -136,10 +149,14 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 		if isBusy[n.domain] {
 			busyAllowance = busyTolerance
 		}
-		for measured := range pathCount {
-			n.tolerances[measured] = baseTolerances[measured] + margins[measured] + g.recoveryAllowance + busyAllowance + n.pauseAllowance
+		allowance, nodeCost := g.recoveryAllowance+busyAllowance+n.pauseAllowance, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained()))
+		if n.remainingBacklogTime = max(n.remainingBacklogTime-elapsed, 0); n.remainingBacklogTime > 0 {
+			allowance += backlogCostFactor * (nodeCost - takeoverCost)
 		}
-		n.accumulateDelay(elapsed, &d.backoff, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained())))
+		for measured := range pathCount {
+			n.tolerances[measured] = baseTolerances[measured] + margins[measured] + allowance
+		}
+		n.accumulateDelay(elapsed, &d.backoff, nodeCost)
 		n.isSilent = n.isSilentFor(maxOverdue+typicalLag+g.recoveryAllowance, busyAllowance, &d.backoff)
 	}
 }

@@ -27,8 +27,10 @@ type Observation struct {
 
 // Detector accumulates the delay that each node adds to writes. The zero value is ready.
 type Detector struct {
-	time  time.Time
-	state *cluster.State
+	time time.Time
+	// observedTime is the time since the first observation.
+	observedTime time.Duration
+	state        *cluster.State
 	// nodes has the open journals in the order of their creation.
 	nodes         []*node
 	nodesByID     map[cluster.JournalID]*node
@@ -50,7 +52,7 @@ type Detector struct {
 func (d *Detector) Observe(observation Observation) {
 	// A longer interval is a pause of the coordinator, or a step of its clock.
 	elapsed := min(max(observation.Time.Sub(d.time), 0), protocol.HeartbeatInterval)
-	d.time = observation.Time
+	d.time, d.observedTime = observation.Time, d.observedTime+elapsed
 	d.applyState(observation.State)
 	d.statuses = protocol.ClassifyAllWriters(d.state, observation.Reports)
 	d.commitLatency.add(elapsed, observation.CommitLatency)
@@ -108,6 +110,9 @@ func (d *Detector) applyState(state *cluster.State) {
 		d.countRange(r.Owner, 1)
 		if previous != nil {
 			d.countRange(previous.Ranges[r.Index].Owner, -1)
+			if n := d.nodesByID[r.Owner]; n != nil {
+				n.remainingBacklogTime = backlogTime
+			}
 		}
 	}
 }

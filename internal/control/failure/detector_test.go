@@ -21,7 +21,8 @@ type journalIDs = []cluster.JournalID
 type testFleet struct {
 	Detector
 	Observation
-	sequence uint64
+	sequence      uint64
+	replicaUptime time.Duration
 }
 
 // degradation changes what one member reports of a healthy node, elapsed after its start.
@@ -50,7 +51,7 @@ func (f *testFleet) observeFor(duration time.Duration, degrade degradation) (sea
 		f.sequence++
 		f.Reports = map[cluster.ReplicaID]*pb.WatchWritersResponse{}
 		for id := range f.State.Replicas {
-			report := &pb.WatchWritersResponse{}
+			report := &pb.WatchWritersResponse{Uptime: int64(f.replicaUptime)}
 			for journal := range f.State.Journals {
 				lag := &pb.WriterLag{Journal: uint64(journal), Current: int64(2 * ms)}
 				lag.Health = &pb.NodeHealth{Sequence: f.sequence, Revision: f.State.Revision, PeerCount: 5}

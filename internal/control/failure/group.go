@@ -16,6 +16,11 @@ const (
 	clockDriftDivisor = 8
 	// After an outage of any length, a node needs at most maxRecoveryAllowance to replace its connections and to send its window.
 	maxRecoveryAllowance = 2 * protocol.ReplicaTimeout
+	// A group is congested once the commits of its median owner have repeatedly waited for minCongestedLag. Its nodes get unequal shares of
+	// its slowest replica, and a seal would wait for that too. So for congestionTime, the paths that include a commit get congestionAllowance.
+	minCongestedLag     = 100 * time.Millisecond
+	congestionTime      = 5 * time.Second
+	congestionAllowance = 10 * time.Second
 )
 
 // group holds the measurements of what the nodes of one journal group share.
@@ -27,6 +32,8 @@ type group struct {
 	replicaLagPeaks peakWindow[time.Duration]
 	// recoveryAllowance is the time that remains for the nodes to recover from a shared delay. It raises every tolerance.
 	recoveryAllowance time.Duration
+	// remainingCongestionTime is congestionTime, less the time since the group was last congested.
+	remainingCongestionTime time.Duration
 }
 
 // member has the last report of one replica.
@@ -85,6 +92,15 @@ func (g *group) measureReplicas(observation Observation, elapsed time.Duration) 
 // The nodes recover from it at different times, and a takeover would not speed up the last of them.
 func (g *group) updateRecoveryAllowance(elapsed, sharedLag time.Duration) {
 	g.recoveryAllowance = max(g.recoveryAllowance-elapsed, computeRecoveryAllowance(sharedLag))
+}
+
+// updateCongestion reports whether the group has recently been congested.
+func (g *group) updateCongestion(elapsed time.Duration, references []*node) bool {
+	g.remainingCongestionTime = max(g.remainingCongestionTime-elapsed, 0)
+	if getLowerMedian(selectOwners(references), func(n *node) time.Duration { return n.peaks[commitPath].getSustained() }) >= minCongestedLag {
+		g.remainingCongestionTime = congestionTime
+	}
+	return g.remainingCongestionTime > 0
 }
 
 func computeRecoveryAllowance(sharedLag time.Duration) time.Duration {

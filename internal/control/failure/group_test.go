@@ -37,3 +37,17 @@ func TestForwarderWithoutMeasurementsIsNoEvidence(t *testing.T) {
 	})
 	require.Empty(t, sealed)
 }
+
+func TestUnequalCommitsInACongestedGroupSealOnlyANodeWithASlowPathOfItsOwn(t *testing.T) {
+	observeCongestion := func(degrade func(*pb.WriterLag)) journalIDs {
+		f := newTestFleet(16)
+		sealed, _ := f.observeFor(5*time.Second, func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
+			if lag.Health.CommitLag = int64(200 * ms); lag.Journal == 1 && elapsed > 2*time.Second {
+				degrade(lag)
+			}
+		})
+		return sealed
+	}
+	require.Empty(t, observeCongestion(func(lag *pb.WriterLag) { lag.Health.CommitLag = int64(2 * time.Second) }))
+	require.Equal(t, journalIDs{1}, observeCongestion(func(lag *pb.WriterLag) { lag.Current = int64(time.Second) }))
+}

@@ -41,6 +41,8 @@ type node struct {
 	// quorum is the number of replicas of which every commit needs one.
 	quorum     int
 	rangeCount int
+	// remainingBacklogTime is backlogTime, less the time since the node last received a range.
+	remainingBacklogTime time.Duration
 	// openedAt is the first observation of the journal.
 	openedAt time.Time
 	// aliveTime is the time for which a majority of the replicas has received from the node without interruption.

@@ -16,9 +16,11 @@ const (
 	pauseLifetime = 20 * time.Second
 	// Pauses of a host that end within pauseMergeTime count as one, because they affect all of its nodes.
 	pauseMergeTime = 100 * time.Millisecond
-	// A pause that other hosts do not share can be pauseFactor times as long as the usual one of its host.
+	// The longest pause of a host counts for up to pauseFactor times its second longest.
 	pauseFactor = 2
-	// A host whose own pauses are shorter gets the limit of the others, up to maxPauseFactor times its own.
+	// A usual pause below minUsualPause is the jitter of any host.
+	minUsualPause = 60 * time.Millisecond
+	// Pauses have a long tail, so the next one of a host can be maxPauseFactor times as long as its earlier ones.
 	maxPauseFactor = 6
 	// Only the pauses below the limit are seen to end, so a short shared pause needs the widest margin: toleranceFactor times its
 	// length, up to sharedPauseMargin. A long one gets half of its length.
@@ -104,13 +106,25 @@ func (d *Detector) recordPauses() {
 	}
 }
 
+// lacksPauses reports whether the coordinator has recently started beside replicas that ran long before. Any one coordinator
+// suffices for a seal, so it leaves the short silences to those that know the pauses of the hosts.
+func (d *Detector) lacksPauses(g *group) bool {
+	return d.observedTime < pauseLifetime && slices.ContainsFunc(g.members, func(m member) bool {
+		return time.Duration(m.report.GetUptime()) >= d.observedTime+pauseLifetime
+	})
+}
+
 // computePauseAllowance returns what the pauses of h add to its tolerances. Those that other hosts
-// do not share get at most addedCost, by which a takeover exceeds the cheapest one.
-func (h *host) computePauseAllowance(sharedPause, addedCost time.Duration) time.Duration {
+// do not share get at most addedCost, by which a takeover exceeds the cheapest one. So do unknown ones, if lacksPauses.
+func (h *host) computePauseAllowance(sharedPause, addedCost time.Duration, lacksPauses bool) time.Duration {
 	const baseLimit = maxSilence + protocol.MaxEchoGap
-	ownLimit := min(pauseFactor*h.usualPause, baseLimit+addedCost)
-	var sharedLimit time.Duration
-	if sharedPause >= baseLimit/2 {
+	var ownLimit, sharedLimit time.Duration
+	if lacksPauses {
+		ownLimit = baseLimit + addedCost
+	} else if h.usualPause >= minUsualPause {
+		ownLimit = min(maxPauseFactor*h.usualPause, baseLimit+addedCost)
+	}
+	if sharedPause >= minUsualPause {
 		sharedLimit = sharedPause + max(min(toleranceFactor*sharedPause, sharedPauseMargin), sharedPause/2)
 	}
 	if !h.wasSuspected {

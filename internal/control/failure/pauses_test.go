@@ -2,6 +2,8 @@ package failure
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -108,4 +110,75 @@ func TestSinglePauseDelaysNoDetection(t *testing.T) {
 	sealed, _ := f.observeFor(2*time.Second, pauseHosts(1, 16, 110*ms))
 	require.Empty(t, sealed)
 	f.requireDetection(t, 2, 0, maxSilence+20*ms)
+}
+
+// drawPauses returns log-normal pauses that take stolenFraction of the time of a host, as the age of its present pause at each 10 ms.
+func drawPauses(random *rand.Rand, stolenFraction float64, duration time.Duration) (ages []time.Duration) {
+	const median, mean, maxPause, sigma = 40 * ms, 55 * ms, 500 * ms, 0.8
+	for len(ages) <= int(duration/(10*ms)) {
+		runTime := time.Duration(random.ExpFloat64() * float64(mean) * (1 - stolenFraction) / stolenFraction)
+		ages = append(ages, make([]time.Duration, 1+runTime/(10*ms))...)
+		pause := min(time.Duration(float64(median)*math.Exp(sigma*random.NormFloat64())), maxPause)
+		for age := 10 * ms; age <= pause; age += 10 * ms {
+			ages = append(ages, age)
+		}
+	}
+	return ages
+}
+
+// Six hosts of 128 lose half of their CPU time, which is too few for a shared pause.
+func TestFewHostsThatBeginToPauseInALargeClusterAreRarelySealed(t *testing.T) {
+	const seedCount, hostCount, duration = 4, 6, 10 * time.Second
+	sealedCount := 0
+	for seed := range uint64(seedCount) {
+		f, random, isSealed := newTestFleet(256), rand.New(rand.NewPCG(seed, 0)), map[cluster.JournalID]bool{}
+		var ages [hostCount][]time.Duration
+		for host := range ages {
+			ages[host] = drawPauses(random, 0.5, duration)
+		}
+		for step := range duration / (10 * ms) {
+			sealed, _ := f.observeFor(10*ms, func(lag *pb.WriterLag, _ int, _ time.Duration) {
+				if host := (lag.Journal - 1) / 2; host < hostCount && ages[host][step] > protocol.MaxEchoGap {
+					lag.Overdue = int64(ages[host][step] - protocol.MaxEchoGap)
+					lag.Current = lag.Overdue
+				}
+			})
+			for _, id := range sealed {
+				isSealed[(id-1)/2] = true
+			}
+		}
+		sealedCount += len(isSealed)
+	}
+	t.Logf("%d of %d hosts were sealed", sealedCount, seedCount*hostCount)
+	require.LessOrEqual(t, sealedCount, seedCount*hostCount/3)
+}
+
+func TestRestartedCoordinatorLeavesShortSilencesToTheOthersUntilItKnowsThePauses(t *testing.T) {
+	f := newTestFleet(192)
+	f.Detector, f.replicaUptime = Detector{}, time.Hour
+	f.observeFor(5*time.Second, delayUpTo(0, 0))
+	f.requireDetection(t, 2, 300*ms, 400*ms)
+	f.observeFor(10*ms, delayUpTo(0, 0))
+	f.observeFor(pauseLifetime, delayUpTo(0, 0))
+	f.requireDetection(t, 2, 0, maxSilence+20*ms)
+}
+
+func TestBacklogOfReceivedRangesSealsNoNodeUnderHeavyLoad(t *testing.T) {
+	// observeCommitLag lets the commits of journal 1 wait for 700 ms, from delay after it has received a range.
+	observeCommitLag := func(bytesPerSecond int64, delay time.Duration) (sealed journalIDs) {
+		f := newTestFleet(16)
+		setRate := func(lag *pb.WriterLag, _ int, _ time.Duration) { lag.BytesPerSecond = bytesPerSecond }
+		f.observeFor(backlogTime, setRate)
+		f.transferRange(15, 1)
+		f.observeFor(delay, setRate)
+		sealed, _ = f.observeFor(5*time.Second, func(lag *pb.WriterLag, _ int, _ time.Duration) {
+			if lag.BytesPerSecond = bytesPerSecond; lag.Journal == 1 {
+				lag.Health.CommitLag = int64(700 * ms)
+			}
+		})
+		return sealed
+	}
+	require.Empty(t, observeCommitLag(8<<20, time.Second))
+	require.Equal(t, journalIDs{1}, observeCommitLag(8<<20, backlogTime), "the backlog has drained")
+	require.Equal(t, journalIDs{1}, observeCommitLag(400<<10, time.Second), "a light load")
 }
