@@ -49,6 +49,7 @@ func newStore(directory vfs.FS, config Config) *Store {
 	s.streamPages = lru.NewCache[pagedBlock, *segment.StreamPages](s.config.MemoryLimitBytes / streamPagesDivisor)
 	s.responseMemory = budget.NewPool(s.config.Scheduler, responseMemoryConfig)
 	s.overdueRewriteMutex = s.config.Scheduler.NewMutex()
+	s.pacedRewriteMutex = s.config.Scheduler.NewMutex()
 	s.compactionMutex = s.config.Scheduler.NewMutex()
 	s.syncMutex = s.config.Scheduler.NewMutex()
 	s.journalIndex = journalIndex{scheduler: config.Scheduler, journals: map[cluster.JournalID]*journal{}, indexLimitBytes: s.config.MemoryLimitBytes / 4}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
@@ -21,6 +22,8 @@ const (
 	maxConcurrentDecodes = 6
 	// A file that exceeds its records by more than smallGrowthBytes needs free disk space.
 	smallGrowthBytes = 1 << 20
+	// maxRewritePause bounds the pause after a rewrite that has waited for a stalled disk.
+	maxRewritePause = time.Second
 )
 
 var errRewritePaused = errors.New("the rewrite is paused")
@@ -40,6 +43,9 @@ func (s *storedSegment) awaitsRewrite() bool {
 // rewriteForRead is rewrite for a reader that needs the records up to last. All
 // readers reach a segment together, so those that find it busy first rewrite one of the next.
 func (s *Store) rewriteForRead(ctx context.Context, stored *storedSegment, last uint64) error {
+	if isPaced, err := s.rewriteIfAppendsAreLate(ctx, stored); isPaced {
+		return err
+	}
 	s.mutex.Lock()
 	segments := stored.journal.segments
 	position, _ := stored.journal.searchSegments(stored.first)
@@ -56,6 +62,27 @@ func (s *Store) rewriteForRead(ctx context.Context, stored *storedSegment, last 
 		}
 	}
 	return s.rewrite(ctx, stored)
+}
+
+// SetAppendsLate reports whether the records of most writers wait for this replica. Until that ends, the rewrites for
+// readers take at most half of a processor, and the hedges of those readers find another replica.
+func (s *Store) SetAppendsLate(areLate bool) { s.areAppendsLate.Store(areLate) }
+
+func (s *Store) rewriteIfAppendsAreLate(ctx context.Context, stored *storedSegment) (isPaced bool, _ error) {
+	if !s.areAppendsLate.Load() {
+		return false, nil
+	}
+	if !s.pacedRewriteMutex.LockUnlessDone(ctx) {
+		return true, ctx.Err()
+	}
+	if !s.areAppendsLate.Load() {
+		s.pacedRewriteMutex.Unlock()
+		return false, nil
+	}
+	start := s.config.Scheduler.Now()
+	err := s.rewrite(ctx, stored)
+	s.config.Scheduler.AfterFunc(min(max(s.config.Scheduler.Since(start), 0), maxRewritePause), s.pacedRewriteMutex.Unlock)
+	return true, err
 }
 
 // rewrite gives a complete segment its file, unless it has one, is oversized or was freed. Admission does not

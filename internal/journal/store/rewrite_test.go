@@ -95,6 +95,33 @@ func (s slowLogFS) Open(name string) (vfs.File, error) {
 	return s.FS.Open(name)
 }
 
+func TestRewritesForReadersTakeHalfOfAProcessorWhileAppendsAreLate(t *testing.T) {
+	const segmentCount, rewriteTime = 4, 100 * time.Millisecond
+	measureReads := func(areAppendsLate bool) (duration time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			f, replicas := newFixture(t, 1)
+			r := replicas[0]
+			for range segmentCount {
+				r.appendCommitted(f.makeRecord(true, 0))
+			}
+			f.setJournalState(cluster.Sealed, segmentCount)
+			r.reopenOn(slowLogFS{r.directory, rewriteTime})
+			r.SetAppendsLate(areAppendsLate)
+			start := time.Now()
+			var readers sync.WaitGroup
+			for sequence := range uint64(segmentCount) {
+				request := &pb.ReadSliceRequest{Journal: uint64(journalID), Epoch: 1, Span: &pb.Span{First: sequence + 1, Last: sequence + 1}}
+				readers.Go(func() { assert.NoError(t, r.ReadSlice(t.Context(), request, discardResponse)) })
+			}
+			readers.Wait()
+			duration = time.Since(start)
+		})
+		return duration
+	}
+	require.Less(t, measureReads(false), segmentCount*rewriteTime)
+	require.GreaterOrEqual(t, measureReads(true), (2*segmentCount-1)*rewriteTime)
+}
+
 func TestReaderFinishesABackgroundRewriteThatWaitsForAdmission(t *testing.T) {
 	const loadDelay = 15 * time.Millisecond // The slot of the background rewrite expires meanwhile.
 	synctest.Test(t, func(t *testing.T) {

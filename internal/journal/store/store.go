@@ -101,6 +101,9 @@ type Store struct {
 	streamPages         *lru.Cache[pagedBlock, *segment.StreamPages]
 	overdueRewriteMutex task.Mutex
 	responseMemory      *budget.Pool
+	// pacedRewriteMutex is held during a rewrite for a reader, and the pause after it, while areAppendsLate is set.
+	pacedRewriteMutex task.Mutex
+	areAppendsLate    atomic.Bool
 
 	// compactionMutex is held while isCompacting is set.
 	compactionMutex task.Mutex

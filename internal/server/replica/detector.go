@@ -21,6 +21,12 @@ const (
 	urgentLagBurst      = 4 * urgentLagsPerSecond
 )
 
+// The appends are late for lateAppendTime after the round trip to half of the active writers has exceeded its normal value by minLateAppendLag.
+const (
+	minLateAppendLag = 4 * protocol.MinLag
+	lateAppendTime   = time.Second
+)
+
 // detector publishes the replica's view of which writers are alive.
 type detector struct {
 	scheduler     task.Scheduler
@@ -42,6 +48,7 @@ type detector struct {
 	syncStartedAt time.Time
 	longestSync   time.Duration
 	isRepairing   bool
+	appendsLateAt time.Time
 }
 
 func newDetector(scheduler task.Scheduler) *detector {
@@ -137,11 +144,31 @@ func (d *detector) update(getState func() *cluster.State, replica cluster.Replic
 		report.SyncLag, report.IsRepairing = int64(d.getSyncLag(now)), d.isRepairing
 		d.report, d.publishedAt, d.longestSync = report, now, 0
 		d.typicalRate, d.activeCount = getTypicalRate(report)
-		for _, lag := range report.Lags {
-			d.roundTrips.Record(now, site, d.state.Journals[cluster.JournalID(lag.Journal)].Location.GetSite(), time.Duration(lag.Peak))
-		}
+		d.recordRoundTrips(now, site, report.Lags)
 		d.published.Notify()
 	}
+}
+
+// recordRoundTrips requires the mutex.
+func (d *detector) recordRoundTrips(now time.Time, site cluster.Location, lags []*pb.WriterLag) {
+	lateCount := 0
+	for _, lag := range lags {
+		writerSite := d.state.Journals[cluster.JournalID(lag.Journal)].Location.GetSite()
+		d.roundTrips.Record(now, site, writerSite, time.Duration(lag.Peak))
+		normal, _ := d.roundTrips.GetNormal(site, writerSite)
+		if time.Duration(lag.Current-lag.Overdue)-normal >= minLateAppendLag {
+			lateCount++
+		}
+	}
+	if lateCount > 0 && 2*int64(lateCount) >= d.activeCount {
+		d.appendsLateAt = now
+	}
+}
+
+func (d *detector) areAppendsLate() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scheduler.Since(d.appendsLateAt).Abs() < lateAppendTime
 }
 
 // applyState requires the mutex.
@@ -195,4 +222,5 @@ func (r *Replica) runDetector(ctx context.Context) {
 
 func (r *Replica) reportLiveness() {
 	r.detector.update(r.configStore.Snapshot, r.config.ID, r.config.Location.GetSite())
+	r.store.SetAppendsLate(r.detector.areAppendsLate())
 }

@@ -39,3 +39,29 @@ func TestLastingUrgentLagsAreReportedAtABoundedRate(t *testing.T) {
 		require.InDelta(t, urgentLagsPerSecond/writerCount, countReports(time.Second), 1)
 	})
 }
+
+func TestAppendsAreLateOnlyIfManyActiveWritersWaitForTheReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state, d := cluster.NewState(1, 1), newDetector(task.System)
+		for id := range cluster.JournalID(4) {
+			state.Journals[id+1] = &cluster.Journal{ID: id + 1}
+		}
+		delayWriters := func(lastLate cluster.JournalID) (areLate bool) {
+			for range 2 * lateAppendTime / protocol.LivenessTickInterval {
+				time.Sleep(protocol.LivenessTickInterval)
+				for id := range state.Journals {
+					echo := d.liveness.GetTime(time.Now())
+					if id <= lastLate {
+						echo -= minLateAppendLag
+					}
+					d.recordRequest(id, echo, &pb.AppendRequest{Record: &pb.Record{Body: []byte{1}}})
+				}
+				d.update(func() *cluster.State { return state }, cluster.ReplicaID{}, "")
+			}
+			return d.areAppendsLate()
+		}
+		require.False(t, delayWriters(1))
+		require.True(t, delayWriters(3))
+		require.False(t, delayWriters(0))
+	})
+}
