@@ -25,10 +25,11 @@ const (
 type PlacementRole int32
 
 const (
-	PlacementRole_PLACEMENT_ROLE_UNSPECIFIED PlacementRole = 0 // It receives them.
-	PlacementRole_PLACEMENT_ROLE_STANDBY     PlacementRole = 1 // Its site is far from a majority of its journal group.
-	PlacementRole_PLACEMENT_ROLE_LATE        PlacementRole = 2 // It owns none, and has been excluded for a long time.
-	PlacementRole_PLACEMENT_ROLE_RECOVERING  PlacementRole = 3 // Its site has returned, and is not yet stable.
+	PlacementRole_PLACEMENT_ROLE_UNSPECIFIED      PlacementRole = 0 // It receives them.
+	PlacementRole_PLACEMENT_ROLE_STANDBY          PlacementRole = 1 // Its site is far from a majority of its journal group.
+	PlacementRole_PLACEMENT_ROLE_LATE             PlacementRole = 2 // It owns none, and has been excluded for a long time.
+	PlacementRole_PLACEMENT_ROLE_RECOVERING       PlacementRole = 3 // Its site has returned, and is not yet stable.
+	PlacementRole_PLACEMENT_ROLE_GROUP_OVERLOADED PlacementRole = 4 // Its journal group has recently fallen behind, or was full.
 )
 
 // Enum value maps for PlacementRole.
@@ -38,12 +39,14 @@ var (
 		1: "PLACEMENT_ROLE_STANDBY",
 		2: "PLACEMENT_ROLE_LATE",
 		3: "PLACEMENT_ROLE_RECOVERING",
+		4: "PLACEMENT_ROLE_GROUP_OVERLOADED",
 	}
 	PlacementRole_value = map[string]int32{
-		"PLACEMENT_ROLE_UNSPECIFIED": 0,
-		"PLACEMENT_ROLE_STANDBY":     1,
-		"PLACEMENT_ROLE_LATE":        2,
-		"PLACEMENT_ROLE_RECOVERING":  3,
+		"PLACEMENT_ROLE_UNSPECIFIED":      0,
+		"PLACEMENT_ROLE_STANDBY":          1,
+		"PLACEMENT_ROLE_LATE":             2,
+		"PLACEMENT_ROLE_RECOVERING":       3,
+		"PLACEMENT_ROLE_GROUP_OVERLOADED": 4,
 	}
 )
 
@@ -648,6 +651,8 @@ type NodeStatus struct {
 	// The mean rate of the last few seconds, in all ranges.
 	RecentPointsPerSecond  *float64 `protobuf:"fixed64,20,opt,name=recent_points_per_second,json=recentPointsPerSecond,proto3,oneof" json:"recent_points_per_second,omitempty"`
 	BacklogPointsPerSecond float64  `protobuf:"fixed64,83,opt,name=backlog_points_per_second,json=backlogPointsPerSecond,proto3" json:"backlog_points_per_second,omitempty"` // The part of that from live producers that are at least 1 s behind.
+	BacklogMs              int64    `protobuf:"varint,90,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`                                             // The mean time by which the live points of the last second were older than is normal for their producers.
+	JournalUtilization     float64  `protobuf:"fixed64,91,opt,name=journal_utilization,json=journalUtilization,proto3" json:"journal_utilization,omitempty"`                 // The used fraction of the quota of its journal group.
 	WriteStallMs           int64    `protobuf:"varint,21,opt,name=write_stall_ms,json=writeStallMs,proto3" json:"write_stall_ms,omitempty"`                                  // The time for which the journal has been unable to commit.
 	// The cause, if the node has refused writes for lack of space and accepted none in the last few seconds.
 	WriteRefusal string `protobuf:"bytes,22,opt,name=write_refusal,json=writeRefusal,proto3" json:"write_refusal,omitempty"`
@@ -821,6 +826,20 @@ func (x *NodeStatus) GetRecentPointsPerSecond() float64 {
 func (x *NodeStatus) GetBacklogPointsPerSecond() float64 {
 	if x != nil {
 		return x.BacklogPointsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBacklogMs() int64 {
+	if x != nil {
+		return x.BacklogMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetJournalUtilization() float64 {
+	if x != nil {
+		return x.JournalUtilization
 	}
 	return 0
 }
@@ -1443,7 +1462,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +
-	"\x05_role\"\xcb\x10\n" +
+	"\x05_role\"\x9b\x11\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1463,7 +1482,10 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\x12$\n" +
 	"\x0eis_group_fixed\x18\r \x01(\bR\fisGroupFixed\x12<\n" +
 	"\x18recent_points_per_second\x18\x14 \x01(\x01H\x00R\x15recentPointsPerSecond\x88\x01\x01\x129\n" +
-	"\x19backlog_points_per_second\x18S \x01(\x01R\x16backlogPointsPerSecond\x12$\n" +
+	"\x19backlog_points_per_second\x18S \x01(\x01R\x16backlogPointsPerSecond\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18Z \x01(\x03R\tbacklogMs\x12/\n" +
+	"\x13journal_utilization\x18[ \x01(\x01R\x12journalUtilization\x12$\n" +
 	"\x0ewrite_stall_ms\x18\x15 \x01(\x03R\fwriteStallMs\x12#\n" +
 	"\rwrite_refusal\x18\x16 \x01(\tR\fwriteRefusal\x12,\n" +
 	"\x12config_store_error\x18\x17 \x01(\tR\x10configStoreError\x12,\n" +
@@ -1512,12 +1534,13 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12ChangeGroupRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\"\x15\n" +
-	"\x13ChangeGroupResponse*\x83\x01\n" +
+	"\x13ChangeGroupResponse*\xa8\x01\n" +
 	"\rPlacementRole\x12\x1e\n" +
 	"\x1aPLACEMENT_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PLACEMENT_ROLE_STANDBY\x10\x01\x12\x17\n" +
 	"\x13PLACEMENT_ROLE_LATE\x10\x02\x12\x1d\n" +
-	"\x19PLACEMENT_ROLE_RECOVERING\x10\x032\\\n" +
+	"\x19PLACEMENT_ROLE_RECOVERING\x10\x03\x12#\n" +
+	"\x1fPLACEMENT_ROLE_GROUP_OVERLOADED\x10\x042\\\n" +
 	"\x0eRoutingService\x12J\n" +
 	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\x90\x03\n" +
 	"\vNodeService\x12K\n" +

@@ -14,7 +14,8 @@ func (o *observation) getRestriction(journal *cluster.Journal, isQuarantined boo
 	switch {
 	case isQuarantined:
 		return series.RestrictionExcluded
-	case role == pb.PlacementRole_PLACEMENT_ROLE_STANDBY || role == pb.PlacementRole_PLACEMENT_ROLE_RECOVERING:
+	case role == pb.PlacementRole_PLACEMENT_ROLE_STANDBY || role == pb.PlacementRole_PLACEMENT_ROLE_RECOVERING,
+		role == pb.PlacementRole_PLACEMENT_ROLE_GROUP_OVERLOADED && !o.state.OwnsRanges(journal.ID):
 		return series.RestrictionStandby
 	case quarantine.IsRampingUp(o.now) && !quarantine.IsActive(o.now):
 		return series.RestrictionProbation

@@ -30,6 +30,17 @@ func (d *Detector) IsCongested() bool {
 	return 4*waitingCount > len(d.nodes)
 }
 
+// GetCommitLags returns, for each journal group, the commit lag of its median owner.
+func (d *Detector) GetCommitLags() map[string]time.Duration {
+	lags := map[string]time.Duration{}
+	for name, g := range d.groups {
+		if owners := listOwners(g.nodes); len(owners) > 0 {
+			lags[name] = getLowerMedian(owners, func(n *node) time.Duration { return n.lags[commitPath] })
+		}
+	}
+	return lags
+}
+
 // The ranks of the reasons for which a host receives no ranges. The level of a quarantine is its rank.
 const (
 	unprovenRank = cluster.MaxQuarantineLevel + 1 + iota

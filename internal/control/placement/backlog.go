@@ -20,10 +20,10 @@ const (
 // backlogTracker finds that the preferred sites cannot carry the offered load. The accepted rates
 // do not show that, because nodes that fall behind accept no more than their capacity.
 type backlogTracker struct {
-	needsAllSites bool
-	// behindSince is zero while the nodes keep up. lastBehindAt is the last observation in which they had not for backlogTime.
-	behindSince, lastBehindAt time.Time
-	allSitesTime              time.Duration
+	// allSites is active while no site may be the standby.
+	allSites restriction
+	// behindSince is zero while the nodes keep up.
+	behindSince time.Time
 }
 
 // observeStatuses ignores a backlog that begins without a standby, such as that of a lost site.
@@ -33,15 +33,5 @@ func (t *backlogTracker) observeStatuses(now time.Time, statuses map[cluster.Jou
 		rate, backlogRate = rate+int64(status.GetRecentPointsPerSecond()), backlogRate+int64(status.GetBacklogPointsPerSecond())
 	}
 	isBehind := updateSince(&t.behindSince, backlogDivisor*backlogRate > rate, now) >= backlogTime
-	switch {
-	case isBehind && t.needsAllSites:
-		t.lastBehindAt = now
-	case isBehind && hasStandby:
-		if now.Sub(t.lastBehindAt).Abs() > t.allSitesTime+maxAllSitesTime {
-			t.allSitesTime = 0
-		}
-		t.needsAllSites, t.lastBehindAt, t.allSitesTime = true, now, min(max(2*t.allSitesTime, minAllSitesTime), maxAllSitesTime)
-	case now.Sub(t.lastBehindAt).Abs() >= t.allSitesTime:
-		t.needsAllSites = false
-	}
+	t.allSites.update(now, isBehind && (hasStandby || t.allSites.isActive), minAllSitesTime, maxAllSitesTime)
 }

@@ -23,6 +23,8 @@ const (
 	idleRate = 10_000
 	// survivorCount is the largest number of nodes that share the ranges of one node.
 	survivorCount = 12
+	// The nodes of overloaded groups receive ranges if the others are less than 1/minReceiverDivisor of all.
+	minReceiverDivisor = 3
 	// The limit on the ranges of a node doubles after each such interval in which
 	// ranges stay unassigned and no node joins.
 	limitDoublingInterval = time.Second
@@ -37,6 +39,10 @@ type Planner struct {
 	PointsPerSecond []float32
 	// HasStaleRates means that the rates are not comparable: the load has just changed, or a range has moved and its new owner has not measured it yet.
 	HasStaleRates bool
+	// HasUnknownLoad means that the cluster is idle, or that its load has only just begun.
+	HasUnknownLoad bool
+	// OverloadedGroups are journal groups whose nodes receive no ranges, unless few others can.
+	OverloadedGroups map[string]bool
 	// Excluded nodes receive no ranges.
 	Excluded map[cluster.JournalID]bool
 	// Standbys receive no ranges either, and rebalancing moves those that they have.
@@ -57,6 +63,7 @@ type candidate struct {
 	id     cluster.JournalID
 	host   cluster.Location
 	site   cluster.Location
+	group  string
 	weight float64
 	ranges []*cluster.Range
 }
@@ -74,8 +81,14 @@ func (p Planner) newPlan(state *cluster.State) *plan {
 	open := state.ListOpenJournals()
 	for _, journal := range open {
 		if !journal.Draining && !p.Excluded[journal.ID] && !p.Standbys[journal.ID] {
-			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost(), site: journal.Location.GetSite()}
+			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost(), site: journal.Location.GetSite(), group: journal.Group}
 			result.candidates = append(result.candidates, byID[journal.ID])
+		}
+	}
+	if len(p.OverloadedGroups) > 0 {
+		others := slices.DeleteFunc(slices.Clone(result.candidates), func(c *candidate) bool { return p.OverloadedGroups[c.group] })
+		if minReceiverDivisor*len(others) >= len(result.candidates) {
+			result.candidates = others
 		}
 	}
 	idleRangeRate := idleRate * float64(max(len(open), 1)) / float64(len(state.Ranges))
@@ -179,7 +192,7 @@ func (p Planner) Evacuate(state *cluster.State, source cluster.JournalID, ranges
 	var moves []cluster.Move
 	candidates := plan.candidates
 	for _, group := range slices.Sorted(maps.Keys(byGroup)) {
-		plan.candidates = slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return getGroup(c.id) != group })
+		plan.candidates = slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.group != group })
 		if len(plan.candidates) == 0 {
 			plan.candidates = candidates
 		}

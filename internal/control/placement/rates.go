@@ -16,12 +16,21 @@ const (
 	rateSettleTime = 2 * time.Second
 )
 
+// The load is known once the sum of the rates has been within maxLoadFactor of the nodes' recent rates for loadKnownTime.
+// The first batches of starting producers raise only the latter.
+const (
+	maxLoadFactor = 2
+	loadKnownTime = time.Second
+)
+
 // RateTracker combines the rates that the nodes report. The zero value is ready.
 type RateTracker struct {
 	rates []float32
 	// settledSum is the sum of the rates at changedAt.
 	settledSum float64
 	changedAt  time.Time
+	// consistentSince is zero unless the sum of the rates agrees with the recent rates.
+	consistentSince time.Time
 }
 
 // Observe returns a Planner with the rates of statuses. It keeps the previous rate of a range whose owner reports none.
@@ -29,8 +38,10 @@ func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluste
 	planner := Planner{PointsPerSecond: make([]float32, rangeCount)}
 	copy(planner.PointsPerSecond, t.rates)
 	t.rates = planner.PointsPerSecond
+	var recentSum float64
 	// The order matters, because two nodes can report a range that is moving.
 	for _, id := range slices.Sorted(maps.Keys(statuses)) {
+		recentSum += statuses[id].GetRecentPointsPerSecond()
 		for position, rate := range statuses[id].PointsPerSecond {
 			if rangeIndex := statuses[id].Ranges[position]; rate >= 0 {
 				t.rates[rangeIndex] = rate
@@ -39,7 +50,10 @@ func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluste
 			}
 		}
 	}
-	if sum := planner.sumRates(); min(sum, t.settledSum) < (1-maxRateChange)*max(sum, t.settledSum) {
+	sum := planner.sumRates()
+	isConsistent := max(sum, recentSum) < maxLoadFactor*min(sum, recentSum)
+	planner.HasUnknownLoad = updateSince(&t.consistentSince, isConsistent, now) < loadKnownTime
+	if min(sum, t.settledSum) < (1-maxRateChange)*max(sum, t.settledSum) {
 		t.settledSum, t.changedAt = sum, now
 	}
 	planner.HasStaleRates = planner.HasStaleRates || now.Sub(t.changedAt).Abs() < rateSettleTime

@@ -66,6 +66,11 @@ func (p *plan) emptyStandbys(state *cluster.State, standbys map[cluster.JournalI
 		return nil
 	}
 	ranges := slices.DeleteFunc(slices.Clone(state.Ranges), func(r *cluster.Range) bool { return !standbys[r.Owner] || len(r.Pending) > 0 })
+	return p.planHandoffs(state, ranges)
+}
+
+// planHandoffs spreads ranges over the candidates, and returns the moves by source node.
+func (p *plan) planHandoffs(state *cluster.State, ranges []*cluster.Range) map[cluster.JournalID][]cluster.Move {
 	moves := map[cluster.JournalID][]cluster.Move{}
 	for _, move := range p.spreadByOwner(ranges, survivorCount, len(state.Ranges)+1) {
 		source := state.Ranges[move.Range].Owner

@@ -120,7 +120,7 @@ func (s *StandbySelector) SelectStandbys(
 func (s *StandbySelector) findStandbySite(
 	state *cluster.State, planner Planner, quorumRoundTrips map[cluster.Location]time.Duration,
 ) cluster.Location {
-	if len(quorumRoundTrips) < 2 || s.backlog.needsAllSites {
+	if len(quorumRoundTrips) < 2 || s.backlog.allSites.isActive {
 		return ""
 	}
 	writeTimes, minDelay := s.estimateWriteTimes(quorumRoundTrips)
@@ -131,6 +131,10 @@ func (s *StandbySelector) findStandbySite(
 		minDelay, maxRate = minDelay/2, standbyExitRate
 	}
 	if writeTimes[farthest]-writeTimes[sites[1]] < minDelay {
+		return ""
+	}
+	// A load that is too high for the other sites would have to move the ranges back, which is slow at that rate.
+	if farthest != s.site && planner.HasUnknownLoad && hasRangesToMove(state, farthest) {
 		return ""
 	}
 	// A sealed journal keeps its site in usableCounts, so the takeover of a lost site already uses the standbys.
@@ -154,4 +158,13 @@ func (s *StandbySelector) findStandbySite(
 		return ""
 	}
 	return farthest
+}
+
+// hasRangesToMove reports whether a range is in site, or has never had an owner.
+func hasRangesToMove(state *cluster.State, site cluster.Location) bool {
+	isInSite := map[cluster.JournalID]bool{0: true}
+	for id, journal := range state.Journals {
+		isInSite[id] = journal.Location.GetSite() == site
+	}
+	return slices.ContainsFunc(state.Ranges, func(r *cluster.Range) bool { return isInSite[r.Owner] })
 }

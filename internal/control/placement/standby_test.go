@@ -118,3 +118,22 @@ func TestShortImportDoesNotChangeTheStandby(t *testing.T) {
 	now = now.Add(time.Hour)
 	require.Equal(t, 1, observe(time.Second, collectors), "the measurements of a former leader are outdated")
 }
+
+func TestNoSiteBecomesTheStandbyBeforeTheLoadIsKnown(t *testing.T) {
+	f, now := newStandbyFixture(), time.Unix(1000, 0)
+	var rates RateTracker
+	// observe reports one range, and returns the number of observations with a standby.
+	observe := func(duration time.Duration, recentRate float64, sustainedRate float32) (standbyCount int) {
+		status := &pb.NodeStatus{RecentPointsPerSecond: &recentRate, Ranges: []uint32{0}, PointsPerSecond: []float32{sustainedRate}}
+		for end := now.Add(duration); now.Before(end); now = now.Add(time.Second) {
+			f.planner = rates.Observe(now, len(f.state.Ranges), map[cluster.JournalID]*pb.NodeStatus{1: status})
+			standbyCount += min(len(f.listStandbys()), 1)
+		}
+		return standbyCount
+	}
+	require.Zero(t, observe(time.Minute, 0, 0), "an idle cluster")
+	require.Zero(t, observe(10*time.Second, 1e5, 0), "the first batches")
+	require.Zero(t, observe(4*time.Second, 3*NodeCapacity, -1)+observe(time.Minute, 3*NodeCapacity, 3*NodeCapacity), "a heavy load")
+	require.Equal(t, 60, observe(time.Minute, 1e5, 1e5), "a light load")
+	require.Equal(t, 60, observe(time.Minute, 0, 0), "a pause of that load")
+}

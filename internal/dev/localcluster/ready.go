@@ -136,7 +136,9 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 		if slices.ContainsFunc(status.PointsPerSecond, func(rate float32) bool { return rate > 0 }) {
 			minimum = min(minimum, 1)
 		}
-		if status.Role != pb.PlacementRole_PLACEMENT_ROLE_STANDBY {
+		if isOverloaded := status.Role == pb.PlacementRole_PLACEMENT_ROLE_GROUP_OVERLOADED; isOverloaded {
+			servedCount += len(status.Ranges)
+		} else if status.Role != pb.PlacementRole_PLACEMENT_ROLE_STANDBY {
 			rangeCounts[node.Name] = len(status.Ranges)
 		}
 	}

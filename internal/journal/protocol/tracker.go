@@ -127,6 +127,14 @@ func getQuotaSpace(usage *pb.JournalUsage) admission.Space {
 // MaxLoggedBytes bounds a replica's records without a segment file, and so the rewrites that a takeover needs.
 const MaxLoggedBytes = 4 << 30
 
+// GetQuotaUtilization returns the used fraction of the quota, or zero if usage is nil.
+func GetQuotaUtilization(usage *pb.JournalUsage) float64 {
+	if usage == nil {
+		return 0
+	}
+	return getQuotaSpace(usage).GetUtilization()
+}
+
 // IsNearlyFull reports whether a group is close to its quota. usage may be nil.
 func IsNearlyFull(usage *pb.JournalUsage) bool {
 	return usage != nil && usage.UsedBytes >= usage.QuotaBytes/10*8

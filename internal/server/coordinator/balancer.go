@@ -98,7 +98,7 @@ func (b *balancer) reconcilePlacement(
 		if len(elective) > 0 {
 			b.rebalancer.start(lifetime, elective, statuses)
 		} else if state.IsReady() {
-			b.changeGroup(ctx, state, statuses)
+			b.changeGroup(ctx, state, statuses, planner.OverloadedGroups)
 		}
 	}
 	if probeNode := state.Journals[diagnosis.ProbeNode]; probeNode != nil {
@@ -109,7 +109,18 @@ func (b *balancer) reconcilePlacement(
 		})
 		defer b.scheduler.Select(task.Channels{finished})
 	}
-	b.requestHandoffs(ctx, state, handoffs)
+	b.requestHandoffs(ctx, state, handoffs, maxConcurrentHandoffs)
+}
+
+// shedLoad waits for no flush, no congestion and no replay, because the writes of its sources already wait.
+// Their handoffs wait for the slow group and not for etcd, so they all run at once.
+func (b *balancer) shedLoad(ctx context.Context, overload placement.Overload, statuses nodeStatuses) {
+	ctx, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	state := b.store.Snapshot()
+	handoffs := b.getPlanner().ShedLoad(state, overload, statuses)
+	slog.Warn("moving ranges away from a journal group", "group", overload.Group, "reason", overload.Reason, "nodes", len(handoffs))
+	b.requestHandoffs(ctx, state, handoffs, len(handoffs))
 }
 
 // runDrains empties the draining nodes until ctx ends.
@@ -134,7 +145,7 @@ func (b *balancer) completeDrains(ctx context.Context, isLeader func() bool) {
 		}
 		if isLeader() || b.scheduler.Since(progressAt) >= leaderDrainTimeout {
 			roundContext, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
-			b.requestHandoffs(roundContext, state, b.getPlanner().PlanDrains(state))
+			b.requestHandoffs(roundContext, state, b.getPlanner().PlanDrains(state), maxConcurrentHandoffs)
 			cancel()
 		} else if ownerCount < previousCount {
 			progressAt = b.scheduler.Now()
@@ -154,12 +165,12 @@ func countDrainingOwners(state *cluster.State) (count int) {
 	return count
 }
 
-func (b *balancer) requestHandoffs(ctx context.Context, state *cluster.State, handoffs map[cluster.JournalID][]cluster.Move) {
+func (b *balancer) requestHandoffs(ctx context.Context, state *cluster.State, handoffs map[cluster.JournalID][]cluster.Move, concurrency int) {
 	hasNoMoves := func(journal *cluster.Journal) bool { return len(handoffs[journal.ID]) == 0 }
 	sources := slices.DeleteFunc(state.ListOpenJournals(), hasNoMoves)
 	// In a fixed order, the same slow sources could use up the timeout of every round.
 	b.scheduler.Random().Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	_ = b.scheduler.ForEach(ctx, len(sources), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
+	_ = b.scheduler.ForEach(ctx, len(sources), concurrency, func(ctx context.Context, index int) error {
 		requestHandoff(ctx, b.scheduler, b.network, sources[index], handoffs[sources[index].ID])
 		return ctx.Err()
 	})
@@ -179,10 +190,10 @@ func requestHandoff(ctx context.Context, scheduler task.Scheduler, network peer.
 
 // changeGroup moves one node to another journal group, if that is due. The next
 // follows only after this one has rejoined and received its ranges.
-func (b *balancer) changeGroup(ctx context.Context, state *cluster.State, statuses nodeStatuses) {
+func (b *balancer) changeGroup(ctx context.Context, state *cluster.State, statuses nodeStatuses, isOverloaded map[string]bool) {
 	isMovable := func(id cluster.JournalID) bool { return statuses[id] != nil && !statuses[id].IsGroupFixed }
 	isHealthy := func(group string) bool {
-		return b.countHealthyMembers(state, group) == len(state.ListIncludedMembers(group))
+		return !isOverloaded[group] && b.countHealthyMembers(state, group) == len(state.ListIncludedMembers(group))
 	}
 	source, target := placement.PlanGroupChange(state, isMovable, isHealthy)
 	if source == nil {

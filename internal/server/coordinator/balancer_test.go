@@ -95,6 +95,19 @@ func TestEachBatchWaitsForThePreviousReplays(t *testing.T) {
 	})
 }
 
+func TestSourcesThatAreBehindHandOffTogetherWithoutAFlush(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		for id := range cluster.JournalID(3) {
+			node := c.getNode(id + 1)
+			node.unflushedBytes, node.pointsPerSecond, node.backlogPointsPerSecond = minAwaitedBytes, minBusyRate, minBusyRate/2
+		}
+		c.addNode(4)
+		c.advanceTime(2 * time.Second)
+		require.Equal(t, rangeCounts{1: 3, 2: 3, 3: 3, 4: 3}, c.countRanges())
+		require.Zero(t, c.getNode(1).flushCount+c.getNode(2).flushCount+c.getNode(3).flushCount)
+	})
+}
+
 func TestBusySourcesMoveInFewBatchesAndThoseThatAreBehindFirst(t *testing.T) {
 	plan, statuses := map[cluster.JournalID][]cluster.Move{}, nodeStatuses{}
 	for id := range cluster.JournalID(24) {

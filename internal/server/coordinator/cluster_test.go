@@ -165,7 +165,7 @@ type fakeNode struct {
 	isJournalNearlyFull                            bool
 	requestedGroup                                 string
 	unflushedBytes                                 int64
-	pointsPerSecond                                float64
+	pointsPerSecond, backlogPointsPerSecond        float64
 	flushCount                                     int
 }
 
@@ -179,7 +179,7 @@ func (n *fakeNode) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb
 		return nil, errConnectionRefused
 	}
 	revision := n.store.Snapshot().Revision
-	return &pb.NodeStatus{Journal: uint64(n.journal), Revision: revision, IsGroupFixed: n.isGroupFixed,
+	return &pb.NodeStatus{Journal: uint64(n.journal), Revision: revision, IsGroupFixed: n.isGroupFixed, BacklogPointsPerSecond: n.backlogPointsPerSecond,
 		IsJournalNearlyFull: n.isJournalNearlyFull, UnflushedJournalBytes: n.unflushedBytes, RecentPointsPerSecond: &n.pointsPerSecond}, nil
 }
 

@@ -69,10 +69,13 @@ func (m *monitor) runRound(ctx context.Context) {
 	}
 	now := m.scheduler.Now()
 	diagnosis := m.health.Observe(now, state, statuses)
-	m.measurements.recordStatuses(now, state, statuses, diagnosis.Unhealthy)
+	overloads := m.measurements.recordStatuses(now, state, statuses, diagnosis.Unhealthy, m.isLeader())
 	m.detector.inspect(func(detector *failure.Detector) { detector.SetUnusable(diagnosis.Unusable) })
 	m.joins.observeState(now, state)
 	if m.isLeader() {
+		for _, overload := range overloads {
+			m.scheduler.Go(func() { m.balancer.shedLoad(ctx, overload, statuses) })
+		}
 		m.sealSuspects(ctx, diagnosis.Failed, statuses)
 		m.sealBlocking(ctx, diagnosis.Blocking)
 		m.updateQuarantines(ctx)
@@ -135,6 +138,8 @@ func (m *monitor) findRoles(state *cluster.State) map[cluster.JournalID]pb.Place
 			roles[id] = pb.PlacementRole_PLACEMENT_ROLE_STANDBY
 		} else if planner.RecoveringSites[journal.Location.GetSite()] {
 			roles[id] = pb.PlacementRole_PLACEMENT_ROLE_RECOVERING
+		} else if planner.OverloadedGroups[journal.Group] {
+			roles[id] = pb.PlacementRole_PLACEMENT_ROLE_GROUP_OVERLOADED
 		}
 	}
 	for id, isExcluded := range planner.Excluded {

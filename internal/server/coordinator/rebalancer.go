@@ -31,6 +31,9 @@ const (
 	maxReplayWait   = 10 * time.Second
 	// From about minBusyRate points a second, a journal has segments whose rewrite the replicas postpone.
 	minBusyRate = 600_000
+	// A source is behind if minBehindFraction of its points come from a backlog. Its writes would wait for any flush
+	// or earlier batch, so all such sources are in the first one, and do not flush.
+	minBehindFraction = 0.25
 	// groupCheckTimeout bounds the call with which a target proves that it can replay from another journal group.
 	groupCheckTimeout = time.Second
 )
@@ -62,9 +65,10 @@ func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]c
 	var unreplayedBytes int64
 	for len(sources) > 0 {
 		wasCongested := r.waitWhileCongested(ctx)
-		batch := sources[:min(batchSize, len(sources))]
+		batch := sources[:min(max(batchSize, countSources(sources, statuses, isBehind)), len(sources))]
 		sources = sources[len(batch):]
-		_ = r.scheduler.ForEach(ctx, len(batch), max(maxConcurrentHandoffs, countBusy(batch, statuses)), func(ctx context.Context, index int) error {
+		concurrency := max(maxConcurrentHandoffs, countSources(batch, statuses, isBusy))
+		_ = r.scheduler.ForEach(ctx, len(batch), concurrency, func(ctx context.Context, index int) error {
 			r.flushIfBusy(ctx, batch[index], statuses[batch[index]])
 			r.handOff(ctx, batch[index], plan[batch[index]])
 			return ctx.Err()
@@ -88,25 +92,31 @@ func (r *rebalancer) runPlan(ctx context.Context, plan map[cluster.JournalID][]c
 	}
 }
 
-// sortSources puts first those with the largest backlog, and then those with the highest rate.
+// sortSources puts first those with the largest fraction of backlog, and then those with the highest rate.
 func sortSources(plan map[cluster.JournalID][]cluster.Move, statuses nodeStatuses) []cluster.JournalID {
 	return slices.SortedFunc(maps.Keys(plan), func(a, b cluster.JournalID) int {
-		return cmp.Or(cmp.Compare(statuses[b].GetBacklogPointsPerSecond(), statuses[a].GetBacklogPointsPerSecond()),
+		return cmp.Or(cmp.Compare(getBacklogFraction(statuses[b]), getBacklogFraction(statuses[a])),
 			cmp.Compare(statuses[b].GetRecentPointsPerSecond(), statuses[a].GetRecentPointsPerSecond()), cmp.Compare(a, b))
 	})
 }
 
 func computeMaxBatchSize(sources []cluster.JournalID, statuses nodeStatuses) int {
-	return max((len(sources)+batchCount-1)/batchCount, (countBusy(sources, statuses)+busyBatchCount-1)/busyBatchCount)
+	return max((len(sources)+batchCount-1)/batchCount, (countSources(sources, statuses, isBusy)+busyBatchCount-1)/busyBatchCount)
 }
 
 func isBusy(status *pb.NodeStatus) bool {
 	return status.GetRecentPointsPerSecond() >= minBusyRate && status.GetUnflushedJournalBytes() >= minAwaitedBytes
 }
 
-func countBusy(sources []cluster.JournalID, statuses nodeStatuses) (count int) {
+func getBacklogFraction(status *pb.NodeStatus) float64 {
+	return status.GetBacklogPointsPerSecond() / max(status.GetRecentPointsPerSecond(), 1)
+}
+
+func isBehind(status *pb.NodeStatus) bool { return getBacklogFraction(status) >= minBehindFraction }
+
+func countSources(sources []cluster.JournalID, statuses nodeStatuses, isCounted func(*pb.NodeStatus) bool) (count int) {
 	for _, source := range sources {
-		if isBusy(statuses[source]) {
+		if isCounted(statuses[source]) {
 			count++
 		}
 	}
@@ -151,7 +161,7 @@ func (r *rebalancer) isCongested() (isCongested bool) {
 // that for a high rate, and would have to rewrite all ranges of the node to serve the few that move.
 func (r *rebalancer) flushIfBusy(ctx context.Context, source cluster.JournalID, status *pb.NodeStatus) {
 	journal := r.store.Snapshot().Journals[source]
-	if journal == nil || !isBusy(status) {
+	if journal == nil || !isBusy(status) || isBehind(status) {
 		return
 	}
 	ctx, cancel := r.scheduler.WithTimeout(ctx, maxReplayWait)
@@ -159,10 +169,12 @@ func (r *rebalancer) flushIfBusy(ctx context.Context, source cluster.JournalID, 
 	_, _ = r.network.Node(journal.Address).Flush(ctx, &pb.FlushRequest{}) // After a failure, the replay is longer.
 }
 
-// handOff omits the moves from or to a node that has failed since the plan was made.
+// handOff omits the moves from or to a node that has failed, or whose group has become overloaded, since the plan was made.
 func (r *rebalancer) handOff(ctx context.Context, source cluster.JournalID, moves []cluster.Move) {
-	state, excluded := r.store.Snapshot(), r.getPlanner().Excluded
-	isEligible := func(id cluster.JournalID) bool { return state.IsOpen(id) && !excluded[id] }
+	state, planner := r.store.Snapshot(), r.getPlanner()
+	isEligible := func(id cluster.JournalID) bool {
+		return state.IsOpen(id) && !planner.Excluded[id] && !planner.OverloadedGroups[state.Journals[id].Group]
+	}
 	if !isEligible(source) {
 		return
 	}

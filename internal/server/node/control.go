@@ -45,6 +45,8 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		AcceptedPointCount:     load.AcceptedPointCount,
 		RecentPointsPerSecond:  new(load.RecentPointsPerSecond),
 		BacklogPointsPerSecond: load.BacklogPointsPerSecond,
+		BacklogMs:              load.BacklogAge.Milliseconds(),
+		JournalUtilization:     protocol.GetQuotaUtilization(inc.writer.GetUsage()),
 		MaxWriteQueueMs:        new(load.MaxQueueTime.Seconds() * 1000),
 		WriteStallMs:           stall.Milliseconds(),
 		IsJournalNearlyFull:    protocol.IsNearlyFull(inc.writer.GetUsage()),

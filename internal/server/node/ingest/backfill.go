@@ -44,6 +44,7 @@ func (s *session) measureFrameAge(now time.Time, mutations []pendingMutation) {
 		s.frameAges.Record(now, age)
 		excessAge := age - s.frameAges.GetNormal()
 		s.sequencer.config.Admission.RecordLiveWrite(excessAge > maxExcessFrameAge)
+		s.sequencer.backlogAge.addPoints(pointCount, excessAge)
 		if excessAge >= minBacklogAge {
 			s.sequencer.backlogPointCount.Add(int64(pointCount))
 		}

@@ -70,6 +70,7 @@ func TestLoadCountsThePointsOfProducersThatAreBehind(t *testing.T) {
 		}
 		require.Zero(t, measureBacklog(20*time.Second), "a constant age is a slow clock")
 		require.InDelta(t, 1000, measureBacklog(22*time.Second), 1)
+		require.Equal(t, 2*time.Second, sequencer.GetLoad().BacklogAge)
 		require.Zero(t, measureBacklog(20*time.Second+500*time.Millisecond))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -101,6 +102,22 @@ func (m *rateMeter) getRate(now time.Time, pointCount int64) float64 {
 	return float64(pointCount-oldest.pointCount) / max(now.Sub(oldest.time), loadTickInterval).Seconds()
 }
 
+// backlogMeter measures the mean excess age of the live points of one tick.
+type backlogMeter struct {
+	pointCount, pointMilliseconds atomic.Int64
+	// meanAge is that of the last tick. The Sequencer's mutex guards it.
+	meanAge time.Duration
+}
+
+func (m *backlogMeter) addPoints(pointCount int, excessAge time.Duration) {
+	m.pointCount.Add(int64(pointCount))
+	m.pointMilliseconds.Add(int64(pointCount) * excessAge.Milliseconds())
+}
+
+func (m *backlogMeter) advance() {
+	m.meanAge = time.Duration(m.pointMilliseconds.Swap(0)/max(m.pointCount.Swap(0), 1)) * time.Millisecond
+}
+
 // Load is the owned ranges at one revision, and the rates of their writes.
 type Load struct {
 	Revision              int64
@@ -108,8 +125,10 @@ type Load struct {
 	RecentPointsPerSecond float64
 	// BacklogPointsPerSecond is the part of that from live producers that are behind.
 	BacklogPointsPerSecond float64
-	MaxQueueTime           time.Duration // Of any write since the journal was opened.
-	Ranges                 []RangeLoad   // In the order of their indexes.
+	// BacklogAge is the mean time by which the live points of the last tick were older than is normal for their sessions.
+	BacklogAge   time.Duration
+	MaxQueueTime time.Duration // Of any write since the journal was opened.
+	Ranges       []RangeLoad   // In the order of their indexes.
 }
 
 // RangeLoad is the sustained rate of a range, or -1 if the range is too new.
@@ -124,6 +143,7 @@ func (s *Sequencer) GetLoad() Load {
 	load := Load{Revision: s.revision, AcceptedPointCount: s.pointCount, Ranges: make([]RangeLoad, 0, len(s.ranges))}
 	load.RecentPointsPerSecond = s.recentRate.getRate(s.config.Scheduler.Now(), s.pointCount)
 	load.BacklogPointsPerSecond = s.backlogRate.getRate(s.config.Scheduler.Now(), s.backlogPointCount.Load())
+	load.BacklogAge = s.backlogAge.meanAge
 	for _, owned := range s.ranges {
 		load.Ranges = append(load.Ranges, RangeLoad{owned.RangeEpoch, owned.load.getRate()})
 	}
@@ -190,6 +210,7 @@ func (s *Sequencer) advanceLoad() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sampleRates()
+	s.backlogAge.advance()
 	s.volumes.decayVolumes()
 	s.loadTick++
 	for _, owned := range s.ranges {

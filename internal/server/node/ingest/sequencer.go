@@ -66,6 +66,7 @@ type Sequencer struct {
 	maxQueueTime atomic.Int64
 	// backlogPointCount counts the points of live producers that are behind by minBacklogAge.
 	backlogPointCount atomic.Int64
+	backlogAge        backlogMeter
 
 	// mutex makes the ownership check of a write atomic with its position in the journal. Every
 	// write needs it, so it is never held while mutations are encoded or the buffers are changed.

@@ -1,0 +1,235 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// journal/decisions/overloaded-groups.md has the measurements.
+const (
+	// A group is overloaded once it has been slow or full for overloadTime.
+	overloadTime = 2 * time.Second
+	// It is slow while its commits wait for minSlowCommitLag, the writes of one of its nodes are behind by minBacklogAge,
+	// and those catch up by less than minCatchUpRate seconds in each second.
+	minSlowCommitLag = 50 * time.Millisecond
+	minBacklogAge    = 500 * time.Millisecond
+	minCatchUpRate   = 0.25
+	// The commits of a group that receives its load wait for less than 1/targetLagDivisor of its own.
+	targetLagDivisor = 3
+	// Each observation has a weight of 1/lagSmoothingDivisor in the commit lag.
+	lagSmoothingDivisor = 3
+	// It is full from just below the utilization at which nodes refuse writes. A group that receives its load is below maxTargetUtilization.
+	minFullUtilization   = 0.85
+	maxTargetUtilization = 0.7
+	// Each flush interrupts that, so the time for which it was full decays slowly.
+	fullDecayDivisor = 8
+	// A handoff needs a commit, so it is useless in a group that has made none for maxWriteStall, and for half of its commit lag.
+	maxWriteStall = time.Second
+	// A slow group sheds the fraction of its load that it does not accept, and backlogShedFraction more, so that its backlog drains.
+	// A full one sheds maxShedFraction.
+	backlogShedFraction = 0.2
+	maxShedFraction     = 0.6
+	// An overloaded group receives no ranges for minOverloadRestriction, which doubles with each repetition.
+	minOverloadRestriction = time.Minute
+	maxOverloadRestriction = time.Hour
+)
+
+// Overload is a journal group that must shed a fraction of its load.
+type Overload struct {
+	Group, Reason string
+	Fraction      float64
+	// Targets are the groups that have room for it.
+	Targets map[string]bool
+}
+
+// OverloadTracker finds the journal groups that do not accept their load, while others have room. A group is as slow as the
+// slowest replica of its fastest majority, and the failure detector compares nodes only within a group. The zero value is ready.
+//
+// Invariant: at most half of the groups are restricted, so a load that is too high for any group stops moving.
+type OverloadTracker struct {
+	groups map[string]*groupHistory
+}
+
+type groupHistory struct {
+	restriction restriction
+	// commitLag is a moving average.
+	commitLag time.Duration
+	// slowSamples has the observations since the commits became slow. Only the first is older than overloadTime.
+	slowSamples []backlogSample
+	// fullTime is the time for which the group was full, less 1/fullDecayDivisor of the other time. observedAt is its last update.
+	fullTime   time.Duration
+	observedAt time.Time
+}
+
+// backlogSample has the mean and the maximum of the times by which the writes of a group's nodes are behind.
+type backlogSample struct {
+	time            time.Time
+	meanAge, maxAge time.Duration
+}
+
+// groupLoad combines the statuses of the nodes of a group.
+type groupLoad struct {
+	commitLag   time.Duration
+	utilization float64
+	// backlogSum and maxBacklog are of the waits in the producers of its owners.
+	backlogSum, maxBacklog time.Duration
+
+	ownerCount, stalledCount, failingCount int
+}
+
+// makeSample adds the wait for a commit to that in the producers. At a low rate, flow control admits the whole backlog.
+func (l *groupLoad) makeSample(now time.Time) backlogSample {
+	return backlogSample{now, l.commitLag + l.backlogSum/time.Duration(max(l.ownerCount, 1)), l.commitLag + l.maxBacklog}
+}
+
+func (l *groupLoad) isStalled() bool { return 2*l.stalledCount > l.ownerCount }
+
+func getBacklog(status *pb.NodeStatus) time.Duration {
+	return time.Duration(status.BacklogMs) * time.Millisecond
+}
+
+func sumGroupLoads(state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus, commitLags map[string]time.Duration) map[string]*groupLoad {
+	loads := map[string]*groupLoad{}
+	for _, journal := range state.ListOpenJournals() {
+		status := statuses[journal.ID]
+		if status == nil {
+			continue
+		}
+		load := cmp.Or(loads[journal.Group], &groupLoad{commitLag: commitLags[journal.Group]})
+		loads[journal.Group], load.utilization = load, max(load.utilization, status.JournalUtilization)
+		if len(status.Ranges) == 0 {
+			continue
+		}
+		load.ownerCount++
+		load.backlogSum, load.maxBacklog = load.backlogSum+getBacklog(status), max(load.maxBacklog, getBacklog(status))
+		if status.WriteStallMs >= max(maxWriteStall, load.commitLag/2).Milliseconds() {
+			load.stalledCount++
+		}
+		if isStoreFailing(status) {
+			load.failingCount++
+		}
+	}
+	return loads
+}
+
+// Observe returns the groups that must shed load now. commitLags has the time for which the commits of each group wait.
+func (t *OverloadTracker) Observe(
+	now time.Time, state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus, commitLags map[string]time.Duration,
+) (overloads []Overload) {
+	loads := sumGroupLoads(state, statuses, commitLags)
+	if t.groups == nil {
+		t.groups = map[string]*groupHistory{}
+	}
+	for group, load := range loads {
+		t.groups[group] = cmp.Or(t.groups[group], &groupHistory{})
+		t.groups[group].commitLag += (load.commitLag - t.groups[group].commitLag) / lagSmoothingDivisor
+	}
+	for _, group := range slices.Sorted(maps.Keys(t.groups)) {
+		history, load := t.groups[group], cmp.Or(loads[group], &groupLoad{})
+		overload := history.findOverload(now, load)
+		if overload.Fraction > 0 && (history.restriction.isActive || 2*(len(t.GetRestricted())+1) <= len(loads)) {
+			overload.Group, overload.Targets = group, t.findTargets(loads, history)
+		}
+		history.restriction.update(now, len(overload.Targets) > 0, minOverloadRestriction, maxOverloadRestriction)
+		if len(overload.Targets) > 0 {
+			history.slowSamples, history.fullTime = nil, 0
+			overloads = append(overloads, overload)
+		}
+	}
+	return overloads
+}
+
+// findOverload sets only the reason and the fraction. The latter is zero if the group accepts its load.
+func (h *groupHistory) findOverload(now time.Time, load *groupLoad) (overload Overload) {
+	// If the flushes fail, a successor could not replay either.
+	isFull := load.utilization >= minFullUtilization && 2*load.failingCount < load.ownerCount && !load.isStalled()
+	if elapsed := min(now.Sub(h.observedAt).Abs(), overloadTime/2); isFull {
+		h.fullTime = min(h.fullTime+elapsed, overloadTime)
+	} else {
+		h.fullTime = max(h.fullTime-elapsed/fullDecayDivisor, 0)
+	}
+	if h.observedAt = now; h.fullTime == overloadTime {
+		overload = Overload{Reason: "its journal quota is full", Fraction: maxShedFraction}
+	}
+	if h.commitLag < minSlowCommitLag || load.isStalled() {
+		h.slowSamples = nil
+		return overload
+	}
+	last := load.makeSample(now)
+	h.slowSamples = append(h.slowSamples, last)
+	for len(h.slowSamples) > 1 && now.Sub(h.slowSamples[1].time).Abs() >= overloadTime {
+		h.slowSamples = h.slowSamples[1:]
+	}
+	first := h.slowSamples[0]
+	slowTime := now.Sub(first.time)
+	if slowTime < overloadTime || last.maxAge < minBacklogAge || float64(first.maxAge-last.maxAge) >= minCatchUpRate*float64(slowTime) {
+		return overload
+	}
+	// The age of a backlog grows by the fraction of the load that is not accepted.
+	fraction := min(float64(max(last.meanAge-first.meanAge, 0))/float64(slowTime)+backlogShedFraction, maxShedFraction)
+	return Overload{Reason: "its commits are slow, and its writes fall behind", Fraction: max(fraction, overload.Fraction)}
+}
+
+func (t *OverloadTracker) findTargets(loads map[string]*groupLoad, source *groupHistory) map[string]bool {
+	targets, maxLag := map[string]bool{}, source.commitLag/targetLagDivisor
+	if source.fullTime == overloadTime {
+		maxLag = max(maxLag, minSlowCommitLag)
+	}
+	for group, load := range loads {
+		target := t.groups[group]
+		if target != source && target.commitLag < maxLag && load.utilization < maxTargetUtilization && !target.restriction.isActive {
+			targets[group] = true
+		}
+	}
+	return targets
+}
+
+// GetRestricted returns the value of Planner.OverloadedGroups.
+func (t *OverloadTracker) GetRestricted() map[string]bool {
+	restricted := map[string]bool{}
+	for group, history := range t.groups {
+		if history.restriction.isActive {
+			restricted[group] = true
+		}
+	}
+	return restricted
+}
+
+// ShedLoad returns the handoffs that end overload, by source node. They empty whole nodes, because the replicas
+// rewrite all ranges of a journal to serve the replay of any. Those that are behind come first, and then those with the shortest replays.
+func (p Planner) ShedLoad(state *cluster.State, overload Overload, statuses map[cluster.JournalID]*pb.NodeStatus) map[cluster.JournalID][]cluster.Move {
+	plan := p.newPlan(state)
+	plan.candidates = slices.DeleteFunc(plan.candidates, func(c *candidate) bool { return !overload.Targets[c.group] })
+	byID := map[cluster.JournalID]*candidate{}
+	var sources []*candidate
+	for _, journal := range state.ListOpenJournals() {
+		if journal.Group == overload.Group && statuses[journal.ID] != nil {
+			byID[journal.ID] = &candidate{id: journal.ID}
+			sources = append(sources, byID[journal.ID])
+		}
+	}
+	var remainingWeight float64
+	for _, r := range state.Ranges {
+		if source := byID[r.Owner]; source != nil {
+			plan.add(source, r)
+			remainingWeight += overload.Fraction * plan.weights[r.Index]
+		}
+	}
+	getReplayCost := func(c *candidate) float64 { return float64(statuses[c.id].UnflushedJournalBytes) / max(c.weight, 1) }
+	slices.SortStableFunc(sources, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(getBacklog(statuses[b.id])/minBacklogAge, getBacklog(statuses[a.id])/minBacklogAge),
+			cmp.Compare(getReplayCost(a), getReplayCost(b)))
+	})
+	var ranges []*cluster.Range
+	for _, source := range sources {
+		if remainingWeight > 0 {
+			ranges, remainingWeight = append(ranges, source.ranges...), remainingWeight-source.weight
+		}
+	}
+	return plan.planHandoffs(state, ranges)
+}

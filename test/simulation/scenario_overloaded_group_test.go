@@ -1,0 +1,93 @@
+//go:build e2e
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/test/simulation/network"
+	"github.com/phasordb/phasordb/test/simulation/remotestore"
+)
+
+// runGroupScript runs script on 12 nodes in three groups, with an open-loop load of live frames.
+func runGroupScript(t *testing.T, script func(*Cluster)) {
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.GroupCount, settings.NodeCount, settings.RangeCount = 3, 12, 48
+	settings.ProducerCount, settings.StreamCount, settings.SensorCount = 1, 2, 2048
+	settings.WriteInterval, settings.MaxPendingWrites = 40*ms, 1<<20
+	settings.SkipsDiskAudits = true
+	settings.Node.FlushInterval, settings.Replica.LogFileBytes = time.Minute, 1<<20
+	scenario := Scenario{settings, func(c *Cluster) {
+		c.WaitUntilServing()
+		c.waitUntilEveryNodeOwnsRanges()
+		c.Sleep(6 * time.Second)
+		script(c)
+		c.loop.Stop()
+	}}
+	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, func(uint64) Scenario { return scenario }, map[string]int{})
+}
+
+// limitInput lets receiver accept fraction of what the nodes now send to it.
+func (c *Cluster) limitInput(receiver *Replica, fraction float64, duration time.Duration) {
+	const sampleTime = 2 * time.Second
+	paths := network.Paths{Senders: map[string]bool{}, Receivers: map[string]bool{receiver.Name: true}}
+	for _, node := range c.Nodes {
+		paths.Senders[node.Name] = true
+	}
+	stop := c.network.MeasureTraffic()
+	c.Sleep(sampleTime)
+	conditions := network.Conditions{BytesPerSecond: int(fraction * float64(stop()(paths)) / sampleTime.Seconds())}
+	c.extendFaults(duration)
+	c.network.Impair(network.Impairment{Paths: paths, Conditions: conditions, End: c.Now() + duration})
+}
+
+func TestScenarioSlowGroupShedsItsLoad(t *testing.T) {
+	const duration, maxStall, maxRecoveredStall = 30 * time.Second, 5 * time.Second, 500 * ms
+	runGroupScript(t, func(c *Cluster) {
+		c.limitInput(c.Replicas[0], 0.6, duration)
+		c.Replicas[1].Crash(duration)
+		start := c.Now()
+		c.Sleep(duration)
+		stall, recoveredStall := c.GetMaxWriteLatency(start), c.GetMaxWriteLatency(start+duration/2)
+		t.Logf("stall=%v, and %v in the second half; seals=%d", stall, recoveredStall, c.counts["sealed journals"])
+		if stall > maxStall || recoveredStall > maxRecoveredStall {
+			c.Fail("a slow group sheds its load", "stall=%v recoveredStall=%v, expected at most %v and %v", stall, recoveredStall, maxStall, maxRecoveredStall)
+		}
+	})
+}
+
+func TestScenarioGroupWithASlowMinorityKeepsItsRanges(t *testing.T) {
+	const duration = 10 * time.Second
+	runGroupScript(t, func(c *Cluster) {
+		before := c.GetState()
+		c.limitInput(c.Replicas[0], 0.6, duration)
+		c.Sleep(duration)
+		if moved := c.GetState().ListTransferredRanges(before); len(moved) > 0 {
+			c.Fail("a slow minority moves no range", "%d ranges have moved", len(moved))
+		}
+	})
+}
+
+// The quota of one group lasts for less time than a flush takes.
+func TestScenarioFullGroupShedsItsLoad(t *testing.T) {
+	const duration, maxStall = 30 * time.Second, 8 * time.Second
+	runGroupScript(t, func(c *Cluster) {
+		c.Settings.Replica.QuotaBytes = 100 << 10
+		for _, replica := range c.Replicas[:c.Settings.GroupSize] {
+			replica.Crash(100 * ms)
+			c.Sleep(time.Second)
+		}
+		for _, node := range c.Nodes {
+			node.Host.DegradeObjectStore(remotestore.Conditions{MaxDelay: time.Second}, duration)
+		}
+		start := c.Now()
+		c.Sleep(duration)
+		stall := c.GetMaxWriteLatency(start)
+		t.Logf("stall=%v seals=%d", stall, c.counts["sealed journals"])
+		if stall > maxStall {
+			c.Fail("a full group sheds its load", "stall=%v, expected at most %v", stall, maxStall)
+		}
+	})
+}
