@@ -21,11 +21,13 @@ const (
 	minCatchUpRate   = 0.25
 	// The commits of a group that receives its load wait for less than 1/targetLagDivisor of its own.
 	targetLagDivisor = 3
+	// That group is below maxSlowTargetUtilization, which is high because the replays of a lost site hold the space of all groups.
+	maxSlowTargetUtilization = 0.8
 	// Each observation has a weight of 1/lagSmoothingDivisor in the commit lag.
 	lagSmoothingDivisor = 3
-	// It is full from just below the utilization at which nodes refuse writes. A group that receives its load is below maxTargetUtilization.
-	minFullUtilization   = 0.85
-	maxTargetUtilization = 0.7
+	// It is full from just below the utilization at which nodes refuse writes. A group that receives its load is below maxFullTargetUtilization.
+	minFullUtilization       = 0.85
+	maxFullTargetUtilization = 0.7
 	// Each flush interrupts that, so the time for which it was full decays slowly.
 	fullDecayDivisor = 8
 	// A handoff needs a commit, so it is useless in a group that has made none for maxWriteStall, and for half of its commit lag.
@@ -34,6 +36,8 @@ const (
 	// A full one sheds maxShedFraction.
 	backlogShedFraction = 0.2
 	maxShedFraction     = 0.6
+	// It sheds at most maxFractionPerTarget for each group with room, which might otherwise be the next to fall behind.
+	maxFractionPerTarget = 0.3
 	// An overloaded group receives no ranges for minOverloadRestriction, which doubles with each repetition.
 	minOverloadRestriction = time.Minute
 	maxOverloadRestriction = time.Hour
@@ -134,6 +138,7 @@ func (t *OverloadTracker) Observe(
 		overload := history.findOverload(now, load)
 		if overload.Fraction > 0 && (history.restriction.isActive || 2*(len(t.GetRestricted())+1) <= len(loads)) {
 			overload.Group, overload.Targets = group, t.findTargets(loads, history)
+			overload.Fraction = min(overload.Fraction, maxFractionPerTarget*float64(len(overload.Targets)))
 		}
 		history.restriction.update(now, len(overload.Targets) > 0, minOverloadRestriction, maxOverloadRestriction)
 		if len(overload.Targets) > 0 {
@@ -176,13 +181,13 @@ func (h *groupHistory) findOverload(now time.Time, load *groupLoad) (overload Ov
 }
 
 func (t *OverloadTracker) findTargets(loads map[string]*groupLoad, source *groupHistory) map[string]bool {
-	targets, maxLag := map[string]bool{}, source.commitLag/targetLagDivisor
+	targets, maxLag, maxUtilization := map[string]bool{}, source.commitLag/targetLagDivisor, maxSlowTargetUtilization
 	if source.fullTime == overloadTime {
-		maxLag = max(maxLag, minSlowCommitLag)
+		maxLag, maxUtilization = max(maxLag, minSlowCommitLag), maxFullTargetUtilization
 	}
 	for group, load := range loads {
 		target := t.groups[group]
-		if target != source && target.commitLag < maxLag && load.utilization < maxTargetUtilization && !target.restriction.isActive {
+		if target != source && target.commitLag < maxLag && load.utilization < maxUtilization && !target.restriction.isActive {
 			targets[group] = true
 		}
 	}

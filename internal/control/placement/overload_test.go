@@ -97,6 +97,16 @@ func TestFullGroupShedsLoadOnlyToGroupsWithRoom(t *testing.T) {
 	require.Equal(t, map[string]bool{"g2": true, "g3": true}, overloads[0].Targets)
 }
 
+func TestSlowGroupShedsALimitedLoadToEachGroupThatIsNotNearlyFull(t *testing.T) {
+	overloads := newOverloadFixture().observeFor(time.Minute, func(groupIndex int, elapsed time.Duration, status *pb.NodeStatus) time.Duration {
+		status.JournalUtilization = []float64{0.5, 0.75, 0.82, 0.82}[groupIndex]
+		return slowGroups(1, 0, 0.5)(groupIndex, elapsed, status)
+	})
+	require.Len(t, overloads, 1)
+	require.Equal(t, map[string]bool{"g1": true}, overloads[0].Targets)
+	require.InDelta(t, maxFractionPerTarget, overloads[0].Fraction, 0.01)
+}
+
 func TestGroupKeepsItsLoadIfAMoveWouldNotHelp(t *testing.T) {
 	for name, condition := range map[string]groupCondition{
 		"its backlog drains":  slowGroups(1, time.Minute, -0.5),

@@ -39,6 +39,8 @@ type Planner struct {
 	PointsPerSecond []float32
 	// HasStaleRates means that the rates are not comparable: the load has just changed, or a range has moved and its new owner has not measured it yet.
 	HasStaleRates bool
+	// RecentPointsPerSecond is the rate of the whole cluster in the last few seconds. A rising load exceeds the sum of PointsPerSecond for up to a minute.
+	RecentPointsPerSecond float64
 	// HasUnknownLoad means that the cluster is idle, or that its load has only just begun.
 	HasUnknownLoad bool
 	// OverloadedGroups are journal groups whose nodes receive no ranges, unless few others can.

@@ -38,10 +38,9 @@ func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluste
 	planner := Planner{PointsPerSecond: make([]float32, rangeCount)}
 	copy(planner.PointsPerSecond, t.rates)
 	t.rates = planner.PointsPerSecond
-	var recentSum float64
 	// The order matters, because two nodes can report a range that is moving.
 	for _, id := range slices.Sorted(maps.Keys(statuses)) {
-		recentSum += statuses[id].GetRecentPointsPerSecond()
+		planner.RecentPointsPerSecond += statuses[id].GetRecentPointsPerSecond()
 		for position, rate := range statuses[id].PointsPerSecond {
 			if rangeIndex := statuses[id].Ranges[position]; rate >= 0 {
 				t.rates[rangeIndex] = rate
@@ -51,7 +50,7 @@ func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluste
 		}
 	}
 	sum := planner.sumRates()
-	isConsistent := max(sum, recentSum) < maxLoadFactor*min(sum, recentSum)
+	isConsistent := max(sum, planner.RecentPointsPerSecond) < maxLoadFactor*min(sum, planner.RecentPointsPerSecond)
 	planner.HasUnknownLoad = updateSince(&t.consistentSince, isConsistent, now) < loadKnownTime
 	if min(sum, t.settledSum) < (1-maxRateChange)*max(sum, t.settledSum) {
 		t.settledSum, t.changedAt = sum, now

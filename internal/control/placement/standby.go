@@ -134,8 +134,12 @@ func (s *StandbySelector) findStandbySite(
 		return ""
 	}
 	// A load that is too high for the other sites would have to move the ranges back, which is slow at that rate.
-	if farthest != s.site && planner.HasUnknownLoad && hasRangesToMove(state, farthest) {
-		return ""
+	rate := planner.sumRates()
+	if farthest != s.site && hasRangesToMove(state, farthest) {
+		if planner.HasUnknownLoad {
+			return ""
+		}
+		rate = max(rate, planner.RecentPointsPerSecond)
 	}
 	// A sealed journal keeps its site in usableCounts, so the takeover of a lost site already uses the standbys.
 	usableCounts, preferredCount, standbyCount := map[cluster.Location]int{}, 0, 0
@@ -154,7 +158,7 @@ func (s *StandbySelector) findStandbySite(
 	}
 	hasLostSite := slices.Contains(slices.Collect(maps.Values(usableCounts)), 0)
 	isTooLarge := float64(standbyCount*len(usableCounts)) > maxStandbySize*float64(preferredCount)
-	if hasLostSite || isTooLarge || preferredCount == 0 || planner.sumRates() > maxRate*float64(preferredCount) {
+	if hasLostSite || isTooLarge || preferredCount == 0 || rate > maxRate*float64(preferredCount) {
 		return ""
 	}
 	return farthest

@@ -133,7 +133,9 @@ func TestNoSiteBecomesTheStandbyBeforeTheLoadIsKnown(t *testing.T) {
 	}
 	require.Zero(t, observe(time.Minute, 0, 0), "an idle cluster")
 	require.Zero(t, observe(10*time.Second, 1e5, 0), "the first batches")
-	require.Zero(t, observe(4*time.Second, 3*NodeCapacity, -1)+observe(time.Minute, 3*NodeCapacity, 3*NodeCapacity), "a heavy load")
+	require.Zero(t, observe(4*time.Second, 2*NodeCapacity, -1), "a heavy load begins")
+	require.Zero(t, observe(10*time.Second, 2*NodeCapacity, 1.2*NodeCapacity), "its first window includes idle time")
+	require.Zero(t, observe(time.Minute, 2*NodeCapacity, 2*NodeCapacity), "a heavy load")
 	require.Equal(t, 60, observe(time.Minute, 1e5, 1e5), "a light load")
 	require.Equal(t, 60, observe(time.Minute, 0, 0), "a pause of that load")
 }
