@@ -210,6 +210,9 @@ func (f *flush) writeDeferredBlob(update *RangeUpdate, id series.StreamID, delta
 		if slices.ContainsFunc(deltas, memtable.Delta.DeletesStream) {
 			blob.Deleted = []series.Interval{series.AllTime}
 		}
+	} else if blob.HasOnlyPoints { // It can still have deletions without marks, which only its span can cover.
+		spans := mergeSpans(treeformat.ListDeletedIntervals(deltas), []series.Interval{blob.Span})
+		blob.Span = series.Interval{Start: spans[0].Start, End: spans[len(spans)-1].End}
 	}
 	return blob
 }
