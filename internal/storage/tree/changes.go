@@ -21,6 +21,8 @@ const maxChangeGap = uint64(time.Second)
 // maxSparseChunks limits the unflushed chunks with larger gaps that start within one Changes. Each of their points can be an interval.
 const maxSparseChunks = 4
 
+var allTimes = []series.Interval{series.AllTime}
+
 // Changes describes the mutations of a stream after a version. It may also cover earlier ones.
 type Changes struct {
 	// Interval is the part of the stream that is described.
@@ -37,6 +39,8 @@ type Changes struct {
 	deletions treeformat.StreamDeletions
 	// covered holds further intervals that count as changed.
 	covered []series.Interval
+	// Only the writes in these intervals count.
+	flushedBounds, unflushedBounds []series.Interval
 }
 
 // StampVersions locates a stamp among the versions of a range.
@@ -160,6 +164,7 @@ func (s *Store) OpenChanges(
 	}
 	unflushed, deletions := treeread.NewOverlay(deltas), stored.History.Deletions[id]
 	changes := &Changes{Interval: interval, store: s, since: since, layers: unflushed.Layers, deletions: deletions}
+	changes.LimitWrites(allTimes, allTimes)
 	if stream := stored.Streams.FindStream(id); stream != nil {
 		changes.tops = stream.Tops
 	}
@@ -203,6 +208,12 @@ func (c *Changes) CoverDeletionsAfter(older treeformat.Version) {
 	}
 }
 
+// LimitWrites makes VisitIntervals omit the writes in the tree outside flushed, and the other writes outside unflushed. It still covers
+// all that is deleted. Each argument is disjoint and in time order.
+func (c *Changes) LimitWrites(flushed, unflushed []series.Interval) {
+	c.flushedBounds, c.unflushedBounds = flushed, unflushed
+}
+
 // DependsOnFlushes reports whether an earlier root and the journal could give a result that does not cover this one.
 // Only a stream with deletions can differ: flushes merge their tombstones and marks, and no journal has their undos.
 func (c *Changes) DependsOnFlushes() bool {
@@ -234,8 +245,12 @@ func (c *Changes) VisitIntervals(ctx context.Context, emit func(series.Interval)
 	if err != nil {
 		return err
 	}
-	union.queued = intervalset.Merge(slices.Concat(written, c.DeletedIntervals, c.covered))
-	search := changeSearch{loader: c.store.NewLoader(ctx), since: c.since, union: &union}
+	union.queued = slices.Concat(c.DeletedIntervals, c.covered)
+	for _, bounds := range c.unflushedBounds {
+		union.queued = append(union.queued, intervalset.Clip(written, bounds)...)
+	}
+	union.queued = intervalset.Merge(union.queued)
+	search := changeSearch{loader: c.store.NewLoader(ctx), since: c.since, bounds: intervalset.Clip(c.flushedBounds, c.Interval), union: &union}
 	if err := search.visitEntries(c.tops); err != nil {
 		return err
 	}
@@ -281,6 +296,8 @@ func appendPointIntervals(intervals []series.Interval, times []int64, bounds ser
 type changeSearch struct {
 	loader *treeload.Loader
 	since  treeformat.Version
+	// bounds is disjoint and in time order.
+	bounds []series.Interval
 	union  *intervalUnion
 	// runEnd, if not nil, is the end of the previous leaf, which was newer.
 	runEnd *int64
@@ -304,12 +321,23 @@ func (s *changeSearch) visitEntries(entries []treeformat.Entry) error {
 		default:
 			changed := series.Interval{Start: *cmp.Or(s.runEnd, &current.First), End: current.Last + 1}
 			s.runEnd = &changed.End
-			err = s.union.add(changed)
+			err = s.addRun(changed)
 		}
 	}
 	return err
 }
 
+func (s *changeSearch) addRun(changed series.Interval) error {
+	for _, bounds := range s.bounds {
+		if part := intervalset.Intersect(changed, bounds); part.Start < part.End {
+			if err := s.union.add(part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (s *changeSearch) hasChange(subtree *treeformat.Entry) bool {
-	return subtree.Versions.Newest > s.since && subtree.First < s.union.bounds.End && subtree.Last >= s.union.bounds.Start
+	return subtree.Versions.Newest > s.since && slices.ContainsFunc(s.bounds, subtree.Overlaps)
 }

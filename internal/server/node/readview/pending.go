@@ -157,7 +157,7 @@ func SkipPending(pending tree.PendingMutations, position cluster.Position) tree.
 	if len(record.Pending) == 0 {
 		return nil
 	}
-	remaining.record, remaining.selected, remaining.batches = record, nil, nil
+	remaining.record, remaining.selected, remaining.batches = record, nil, remaining.batches.getSkipped(position)
 	return remaining
 }
 

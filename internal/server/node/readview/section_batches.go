@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
@@ -33,6 +34,8 @@ type sectionBatches struct {
 	// unread has the batch of each stream that has not asked for a section. It is nil until the first request.
 	unread  map[series.StreamID]*sectionBatch
 	batches []*sectionBatch
+	// skipped has the batches for the results of SkipPending, by their positions.
+	skipped map[cluster.Position]*sectionBatches
 }
 
 type sectionBatch struct {
@@ -46,7 +49,20 @@ type sectionBatch struct {
 }
 
 func (s *Source) newSectionBatches(ids []series.StreamID) *sectionBatches {
-	return &sectionBatches{source: s, ids: ids}
+	return &sectionBatches{source: s, ids: ids, skipped: map[cluster.Position]*sectionBatches{}}
+}
+
+// getSkipped returns the batches of the same streams for the mutations after position, or nil if b is nil.
+func (b *sectionBatches) getSkipped(position cluster.Position) *sectionBatches {
+	if b == nil {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.skipped[position] == nil {
+		b.skipped[position] = b.source.newSectionBatches(b.ids)
+	}
+	return b.skipped[position]
 }
 
 // takeBatch returns the batch of id at the first call for that stream, and otherwise nil.
@@ -78,6 +94,9 @@ func (b *sectionBatches) releaseAll() {
 	b.unread = map[series.StreamID]*sectionBatch{}
 	for _, batch := range b.batches {
 		b.source.releaseBatch(batch)
+	}
+	for _, skipped := range b.skipped {
+		skipped.releaseAll()
 	}
 }
 

@@ -14,6 +14,8 @@ type rangeListing struct {
 	rangeStart
 	// The subscriber has the changes up to versions.Since.
 	versions tree.StampVersions
+	// ownWrites is set only for a catch-up.
+	ownWrites ownWrites
 	// selected holds the streams that match, or may have matched after versions.Since.
 	selected []series.Stream
 	// deleted holds the other streams that the subscriber may have, and that were deleted after versions.Since.

@@ -47,6 +47,8 @@ type Log struct {
 	journalID   cluster.JournalID
 	limitBytes  int64
 	isRecording atomic.Bool
+	// scaledSessionCount counts the sessions whose pageScale exceeds 1.
+	scaledSessionCount atomic.Int32
 	// wakeUpDue makes Run wake the sessions, so that a commit takes the same time with any number of them.
 	wakeUpDue task.Signal
 	// The semaphores of readSnapshot: for senders, for ranges that join without a catch-up, and
@@ -64,12 +66,10 @@ type Log struct {
 	sizeBytes    int64
 	layoutUses   map[*writebuffer.Columns]int
 	tagUpdates   tagIndex
+	history      writeHistory
 	changed      task.Broadcast
 	sessionCount int
 	idleTimer    task.Timer
-	// tailBytes is the memory of the tails of all ranges. It counts against limitBytes.
-	tailBytes int64
-	tailTimer task.Timer
 }
 
 type logEntry struct {
@@ -157,8 +157,7 @@ func (l *Log) ApplyChanges(changed []*cluster.Range) {
 			l.invalidateRanges()
 		}
 		status.epoch, status.isOwned, status.start = r.Epoch, r.Owner == l.journalID, now
-		status.wasSuspended = false
-		l.setTail(r.Index, nil)
+		status.wasSuspended, status.tail = false, nil
 	}
 }
 
@@ -179,8 +178,7 @@ func (l *Log) Suspend(rangeIndex uint32) (resume func()) {
 		defer l.mutex.Unlock()
 		l.ranges[rangeIndex].suspensionCount += count
 		l.ranges[rangeIndex].start = l.advanceClock()
-		l.ranges[rangeIndex].wasSuspended = true
-		l.setTail(rangeIndex, nil)
+		l.ranges[rangeIndex].wasSuspended, l.ranges[rangeIndex].tail = true, nil
 		l.invalidateRanges()
 	}
 	addSuspensions(1)
@@ -204,9 +202,10 @@ func (l *Log) Append(mutations []writebuffer.Mutation) {
 		entry := logEntry{mutation, l.clock}
 		l.entries = append(l.entries, entry)
 		l.tagUpdates.addEntry(entry)
+		l.history.addMutation(mutation, l.clock)
 		l.countUses(mutation, 1)
 	}
-	for l.sizeBytes > l.limitBytes-l.tailBytes {
+	for l.sizeBytes > l.limitBytes {
 		l.countUses(l.entries[0].Mutation, -1)
 		l.tagUpdates.removeOldestEntry(l.entries[0])
 		l.start, l.entries[0] = l.entries[0].stamp, logEntry{}
@@ -248,6 +247,7 @@ func (l *Log) addSession() error {
 	l.sessionCount++
 	if !l.isRecording.Swap(true) {
 		l.start, l.layoutUses, l.tagUpdates = l.advanceClock(), map[*writebuffer.Columns]int{}, tagIndex{}
+		l.history = writeHistory{start: l.start}
 	}
 	return nil
 }
@@ -268,6 +268,7 @@ func (l *Log) stopIfIdle() {
 	if l.sessionCount == 0 {
 		l.isRecording.Store(false)
 		l.entries, l.layoutUses, l.tagUpdates, l.sizeBytes = nil, nil, nil, 0
+		l.history = writeHistory{start: stamp.End}
 	}
 }
 

@@ -1,43 +1,34 @@
 package subscription
 
 import (
-	"bytes"
 	"slices"
-	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/server/node/replay"
-	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// A subscriber that was more than maxTailBlocks segments behind the former owner receives the whole slice.
-	maxTailBlocks = 8
-	tailLifetime  = time.Minute
-	// tailStreamBytes is the memory of a parsed delta, apart from its encoding.
-	tailStreamBytes = 1024
-)
+// A subscriber that was more than maxTailBlocks segments behind the former owner receives the whole slice.
+const maxTailBlocks = 8
 
-// replayTail is the end of the slices that a range has replayed. A replay gives a whole slice
+// replayTail has the written timestamps of the last blocks that a range has replayed. A replay gives all blocks of a step
 // one version, so its root does not show which part is new to a subscriber. It is immutable.
 type replayTail struct {
 	// epoch is that of the new owner.
 	epoch uint64
 	// baseVersion is that of the root before the replay.
 	baseVersion tree.Version
-	// blocks holds every replayed mutation after start.
+	// blocks covers every replayed write after start.
 	start  cluster.Position
 	blocks []tailBlock
 }
 
 type tailBlock struct {
-	end       cluster.Position
-	deltas    writebuffer.Deltas
-	sizeBytes int64
+	end     cluster.Position
+	written timeCover
 }
 
 // RecordReplay takes the blocks that a replay has read from the first pending slice of base, before it commits them.
@@ -49,16 +40,10 @@ func (l *Log) RecordReplay(base *cluster.Range, blocks []replay.Block) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.setTail(base.Index, nil)
 	status := &l.ranges[base.Index]
-	if tail == nil || status.epoch != base.Epoch || status.wasSuspended || l.tailBytes+tail.measureBytes() > l.limitBytes/4 {
-		return
+	if status.tail = nil; status.epoch == base.Epoch && !status.wasSuspended {
+		status.tail = tail
 	}
-	l.setTail(base.Index, tail)
-	if l.tailTimer != nil {
-		l.tailTimer.Stop()
-	}
-	l.tailTimer = l.scheduler.AfterFunc(tailLifetime, l.removeTails)
 }
 
 // extendTail returns previous, which may be nil, with blocks appended.
@@ -74,11 +59,14 @@ func extendTail(previous *replayTail, base *cluster.Range, blocks []replay.Block
 	for index, block := range blocks {
 		added := tailBlock{end: cluster.Position{Epoch: base.Flushed.Epoch, Sequence: block.LastSequence}}
 		if index >= len(blocks)-maxTailBlocks {
-			added.deltas = writebuffer.Deltas{}
-			if err := segment.AppendDeltas(added.deltas, bytes.Clone(block.Data)); err != nil {
+			err := segment.VisitDeltas(block.Data, func(_ series.StreamID, delta memtable.Delta) {
+				for _, chunk := range delta.Chunks() {
+					added.written.addInterval(series.Interval{Start: chunk.First, End: chunk.Last + 1})
+				}
+			})
+			if err != nil {
 				return nil, err
 			}
-			added.sizeBytes = int64(len(block.Data) + len(added.deltas)*tailStreamBytes)
 		}
 		tail.appendBlock(added)
 	}
@@ -96,50 +84,24 @@ func (t *replayTail) appendBlock(added tailBlock) {
 	t.blocks = append(t.blocks, added)
 }
 
-// measureBytes returns 0 for nil.
-func (t *replayTail) measureBytes() (sizeBytes int64) {
-	if t == nil {
-		return 0
+// coverFlushedWrites returns disjoint intervals in time order, with all points that root has and the subscriber of listing lacks. t may be nil.
+func (t *replayTail) coverFlushedWrites(root []byte, listing *rangeListing) (written timeCover) {
+	if t == nil || t.epoch != listing.Epoch || listing.position == (cluster.Position{}) || listing.position.Before(t.start) || t.baseVersion > listing.versions.Since {
+		return timeCover{series.AllTime}
+	}
+	if !tree.PrecedesEpoch(root, listing.Epoch) {
+		written = slices.Clone(listing.ownWrites.written)
 	}
 	for _, block := range t.blocks {
-		sizeBytes += block.sizeBytes
-	}
-	return sizeBytes
-}
-
-// hasChangesOf reports whether t, which may be nil, holds all that root has and the subscriber of listing lacks.
-func (t *replayTail) hasChangesOf(root []byte, listing *rangeListing) bool {
-	if t == nil || t.epoch != listing.Epoch || listing.position == (cluster.Position{}) || listing.position.Before(t.start) {
-		return false
-	}
-	return t.baseVersion <= listing.versions.Since && tree.PrecedesEpoch(root, listing.Epoch)
-}
-
-func (t *replayTail) listDeltasAfter(position cluster.Position, id series.StreamID) (deltas []memtable.Delta) {
-	for _, block := range t.blocks {
-		if position.Before(block.end) {
-			deltas = append(deltas, block.deltas[id]...)
+		if listing.position.Before(block.end) {
+			written = append(written, block.written...)
 		}
 	}
-	return deltas
+	return written.closeGaps()
 }
 
 func (l *Log) getTail(rangeIndex uint32) *replayTail {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.ranges[rangeIndex].tail
-}
-
-// setTail requires the mutex.
-func (l *Log) setTail(rangeIndex uint32, tail *replayTail) {
-	l.tailBytes += tail.measureBytes() - l.ranges[rangeIndex].tail.measureBytes()
-	l.ranges[rangeIndex].tail = tail
-}
-
-func (l *Log) removeTails() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for index := range l.ranges {
-		l.setTail(uint32(index), nil)
-	}
 }

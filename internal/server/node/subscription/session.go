@@ -49,6 +49,9 @@ type session struct {
 	offeredPageCount int
 	// expectedPoints also belongs to that task. It is the size of the largest stream that its last page has read.
 	expectedPoints int
+	// So do these. expectedStart is the time at which the changes of that page's streams began, and pageScale multiplies the Limits of a read.
+	expectedStart int64
+	pageScale     int
 }
 
 // offer is what the joining task passes to the sender: changes to send, and the progress that they complete.
@@ -88,8 +91,9 @@ func (s *Server) Serve(ctx context.Context, request *pb.SubscribeRequest, send f
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	current := &session{Server: s, selection: selection, isOffered: task.NewSignal(), isTaken: task.NewSignal()}
+	current := &session{Server: s, selection: selection, isOffered: task.NewSignal(), isTaken: task.NewSignal(), pageScale: 1, expectedStart: series.EndOfTime}
 	s.Scheduler.Go(func() {
+		defer current.resetPageScale()
 		if err := current.joinRanges(ctx, starts); err != nil {
 			cancel(err)
 		}
