@@ -40,13 +40,15 @@ func (r *Replica) recoverEarly() {
 	if identityError != nil || err != nil || diskID == 0 {
 		return
 	}
-	r.recovery, r.recoveryError = store.RecoverTailsFirst(r.directory, r.makeStoreConfig(), func(tails store.Tails) {
+	r.recovery, err = store.RecoverTailsFirst(r.directory, r.makeStoreConfig(), func(tails store.Tails) {
 		r.earlyTails.Store(&earlyTails{tails: tails, saved: saved, diskID: diskID, freedBy: freed.FreedBy})
 		slog.Info("read the ends of the journals", "journals", len(tails), "duration", r.scheduler.Since(startedAt).String())
 	})
-	if r.recoveryError == nil {
-		slog.Info("read the disk", "log_bytes", r.recovery.GetLogBytes(), "duration", r.scheduler.Since(startedAt).String())
+	if err != nil {
+		slog.Warn("cannot read the disk; the start or a restore reads it again", "error", err)
+		return
 	}
+	slog.Info("read the disk", "log_bytes", r.recovery.GetLogBytes(), "duration", r.scheduler.Since(startedAt).String())
 }
 
 // sealEarly returns the reply of a replica that is not ready, or nil. After a restart of a whole

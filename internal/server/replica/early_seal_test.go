@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
 func TestStartingReplicaAnswersOnlyAMarkedSealOfItsRegisteredDisk(t *testing.T) {
@@ -55,4 +57,22 @@ func TestStartingReplicaAnswersOnlyAMarkedSealOfItsRegisteredDisk(t *testing.T) 
 			require.ErrorContains(t, err, "is starting")
 		})
 	}
+}
+
+func TestRestoreInspectsADiskWhoseFirstReadHasFailed(t *testing.T) {
+	g, disk := startWithLoggedRecord(t, cluster.NewState(1, 1))
+	directory, err := disk.Open()
+	require.NoError(t, err)
+	r := New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, firstMember)
+	disk.InjectErrors(func(operation memfs.Operation) error {
+		if operation.Name == "log-0" {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	r.recoverEarly()
+	disk.InjectErrors(nil)
+	inventory, err := r.InspectDisk(t.Context(), &pb.InspectDiskRequest{})
+	require.NoError(t, err)
+	require.Len(t, inventory.Journals, 1)
 }

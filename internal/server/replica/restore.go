@@ -25,9 +25,6 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if r.isLoaded {
 		return nil, series.Errorf(series.CodeUnavailable, "replica %v has not restarted since the restore began", r.config.ID)
 	}
-	if r.recoveryError != nil {
-		return nil, r.recoveryError
-	}
 	r.recovery = nil // The restore can add records.
 	r.earlyTails.Store(nil)
 	inventory := &pb.DiskInventory{Group: r.config.ID.Group, Member: uint32(r.config.ID.Member)}
