@@ -13,6 +13,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [A backoff replaces the seal budget](decisions/detector-backoff.md)
 - [Placement knows the sites, and weighs ranges by load](decisions/sites-and-load-in-placement.md)
 - [Planned moves, and the return of a site](decisions/planned-moves.md)
+- [An overloaded journal group sheds whole nodes](decisions/overloaded-groups.md)
 - [The distance of the producers](decisions/producer-distance.md)
 - [Finding a machine that is slow but alive](decisions/degraded-machines.md)
 - [Losing a third of the nodes, and getting them back](decisions/large-takeovers.md)

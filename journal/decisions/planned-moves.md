@@ -93,3 +93,16 @@ The limit is that each handoff is a revision for which every node copies and com
 Two scans that read every record were large parts of it, and are gone: one on each node for each revision, and one on the leader for each sealed journal.
 A table in shared chunks, as the client has, would remove the rest. The simulation pays that work on one core: a takeover of an eighth of the nodes and the next 3 s took 23 s with 288 nodes, and 262 s with 1,008.
 Its write stall was 22 and 13 ms, with almost no CPU time charged. The join of 112 nodes to 896 was stopped unfinished after ten minutes of real time.
+
+## The work of a join
+
+`TestScenarioJoiningNodesReceiveTheirShare -join-nodes N` adds an eighth more nodes, with 256 ranges for each. The simulation runs all servers on one core.
+
+| Nodes | Virtual time, s | Revisions | Real time, s | The same for each node |
+| --- | --- | --- | --- | --- |
+| 32 and 4 | 2.5 | 41 | 1.2 | 0.03 |
+| 128 and 16 | 3.0 | 178 | 18 | 0.13 |
+
+So the work of each node still grows with the nodes and the ranges, and the sum explains the ten minutes above. It does not explain a slow join on separate machines, where each node pays only its own part:
+by the product of nodes and ranges, that is at most 0.5 s of a core with 256 nodes, and 6 s with 896. The copies of the table were 15% of the profile, and its comparisons 6%, so a table in chunks was not built.
+The join of 32 nodes to 256 on separate machines probably waited for the takeovers of healthy nodes and for its replays. It has not been repeated.
