@@ -17,7 +17,8 @@ Only the last option was built. The others were rejected by reasoning.
 
 **Costs.**
 
-- The first write of a stream with its own ID on each owner waits for one read barrier and its range's metadata. In an outage of the object store, it waits for the end of that unless the metadata is cached.
+- The first write of a stream with its own ID on each owner waits for one read barrier and its range's metadata. In an outage of the object store, it waits for the end of that unless the metadata is cached,
+  or the stream [was written since the last flush](../bugs/api/own-ids-wait-for-the-object-store.md).
   A `Writer` holds back the whole range meanwhile, so the gateway gives such requests a `Writer` of their own.
 - Above 4,096 chosen IDs of version 5 or 8, that applies to all streams.
 - An owner's refusal comes too late for the other streams of a request. To keep the rule that an invalid request stores nothing, a client still screens each name once in a write of several streams.

@@ -56,6 +56,9 @@ func (n *Node) completeOwnIDs(inc *incarnation) {
 func (n *Node) listOwnIDs(ctx context.Context, states []tree.RangeState) (*pb.ListFormerNamesResponse, error) {
 	var ids []series.StreamID
 	for _, state := range states {
+		if state.Pending != nil { // readNames relies on that.
+			return nil, series.Errorf(series.CodeUnavailable, "a range is still being replayed")
+		}
 		streams, err := n.trees.ListStreams(ctx, state, func(stream series.Stream) bool {
 			return ownids.NeedsRecord(stream) && !security.MayBeForged(stream.Name)
 		})

@@ -20,27 +20,33 @@ func (n *Node) SnapshotStreams(ctx context.Context, ids []series.StreamID) ([]tr
 	return n.openViews(ctx, indexes, selection)
 }
 
+const maxConcurrentDescriptions = 32
+
 // describeStreams is an ingest.DescribeFunc.
 func (n *Node) describeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
-	const maxConcurrentReads = 32
 	states, release, err := n.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	streams := make([]*series.Stream, len(ids))
-	return streams, n.scheduler.ForEach(ctx, len(ids), maxConcurrentReads, func(ctx context.Context, index int) error {
-		var stream series.Stream
-		reader, err := n.trees.OpenStream(ctx, states[index], ids[index])
-		if err == nil {
-			stream, err = reader.Stream(ctx)
-		}
-		if series.HasCode(err, series.CodeNotFound) {
-			return nil
-		}
-		streams[index] = &stream
+	return streams, n.scheduler.ForEach(ctx, len(ids), maxConcurrentDescriptions, func(ctx context.Context, index int) (err error) {
+		streams[index], err = n.describeStream(ctx, states[index], ids[index])
 		return err
 	})
+}
+
+// describeStream returns nil if the stream does not exist.
+func (n *Node) describeStream(ctx context.Context, state tree.RangeState, id series.StreamID) (*series.Stream, error) {
+	var stream series.Stream
+	reader, err := n.trees.OpenStream(ctx, state, id)
+	if err == nil {
+		stream, err = reader.Stream(ctx)
+	}
+	if series.HasCode(err, series.CodeNotFound) {
+		return nil, nil
+	}
+	return &stream, err
 }
 
 // SnapshotRanges implements query.Source.

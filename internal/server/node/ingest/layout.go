@@ -37,12 +37,16 @@ type boundLayout struct {
 	formerStreams []series.Stream
 	// ownStatusStreams has those for which formernames.IsOwnStatusStream is true.
 	ownStatusStreams []series.Stream
+	// getState is that of Sequencer.getVersionedState, or nil unless a column has ownIDName.
+	getState func() (_ *cluster.State, version int64)
 	// permittedKinds has a bit for each kind of mutation that the session's Authorizer has permitted.
 	permittedKinds uint32
 
 	// The Sequencer's mutex guards these fields.
 	servedVersion        uint64
 	describedVersion     uint64
+	checkedStateVersion  int64 // Of the state at the last call of takeFlush.
+	flushedSum           uint64
 	namedVersion         uint64 // That of the nameTable when the layout last wrote to its streams.
 	frameCount           int    // Not yet added to the load of the ranges.
 	loadTick             int
@@ -73,7 +77,19 @@ func (s *Sequencer) bindLayout(layout *boundLayout, columns []*pb.Column) (missi
 	}
 	layout.buffers = s.config.Buffers.Bind(buffers, layout.ids)
 	layout.journaled = record.NewLayout(columns)
+	if slices.Contains(layout.nameKinds, ownIDName) {
+		layout.getState = s.getVersionedState
+	}
 	return nil
+}
+
+// getVersionedState returns the latest state, and a number that changes with it. The journal's own flushes do not advance its revision.
+func (s *Sequencer) getVersionedState() (_ *cluster.State, version int64) {
+	state := s.config.GetState()
+	if journal := state.Journals[s.config.JournalID]; journal != nil {
+		return state, state.Revision + journal.FlushRevision
+	}
+	return state, state.Revision
 }
 
 // parseLayout returns a layout that has only its streams and their IDs.
@@ -175,13 +191,14 @@ func (s *Sequencer) checkServed(layout *boundLayout) error {
 }
 
 // describe returns the mutation that journals the layout's metadata, or nil if
-// this node has already done so for every stream. It requires the Sequencer's mutex.
+// this node has already done so for every stream. Names with IDs of their own are journaled again after each flush, so that the
+// next owner finds them in the pending slices, and needs no object store to accept their writes. It requires the Sequencer's mutex.
 func (l *boundLayout) describe(version uint64) *pb.Mutation {
-	if l.describedVersion == version {
+	isNeeded := l.takeFlush()
+	if l.describedVersion == version && !isNeeded {
 		return nil
 	}
 	l.describedVersion = version
-	isNeeded := false
 	for column, id := range l.ids {
 		isNeeded = isNeeded || !l.ranges[column].isDescribed[id]
 		l.ranges[column].isDescribed[id] = true
@@ -190,6 +207,25 @@ func (l *boundLayout) describe(version uint64) *pb.Mutation {
 		return nil
 	}
 	return l.makeDescription()
+}
+
+// takeFlush reports whether a range of a layout with own IDs has flushed mutations of its epoch since the last call. It requires the Sequencer's mutex.
+func (l *boundLayout) takeFlush() bool {
+	if l.getState == nil {
+		return false
+	}
+	state, version := l.getState()
+	if version == l.checkedStateVersion {
+		return false
+	}
+	previousSum := l.flushedSum
+	l.checkedStateVersion, l.flushedSum = version, 0
+	for _, owned := range l.ranges {
+		if flushed := state.Ranges[owned.Range].Flushed; flushed.Epoch == owned.Epoch {
+			l.flushedSum += flushed.Sequence
+		}
+	}
+	return l.flushedSum != previousSum
 }
 
 func (l *boundLayout) makeDescription() *pb.Mutation {

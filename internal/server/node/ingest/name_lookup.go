@@ -19,6 +19,9 @@ const (
 	maxNameTableBytes = 64 << 20
 )
 
+// ReadNamesFunc passes report the committed base name of each of ids, or "" for a stream that has none. It can do so concurrently, and for some before it fails.
+type ReadNamesFunc func(ctx context.Context, ids []series.StreamID, report func(index int, baseName string)) error
+
 // nameTask reads or stores what a check of names needs. It outlives the sessions that wait for it.
 type nameTask struct {
 	startTime time.Time
@@ -134,39 +137,29 @@ func (s *Sequencer) startLookup(lookup *nameTask, epoch uint64, ids []series.Str
 		s.names.setEntry(id, nameEntry{epoch: epoch, lookup: lookup})
 	}
 	portionCount := s.portionCount
-	var baseNames []string
-	s.startNameTask(lookup, func(ctx context.Context) (err error) {
-		baseNames, err = s.readNames(ctx, portionCount, ids)
-		return err
+	s.startNameTask(lookup, func(ctx context.Context) error {
+		return s.readNames(ctx, portionCount, ids, func(index int, baseName string) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.names.entries[ids[index]].lookup == lookup {
+				s.names.setEntry(ids[index], nameEntry{epoch: epoch, baseName: baseName})
+			}
+		})
 	}, func() {
-		for index, id := range ids {
-			switch {
-			case s.names.entries[id].lookup != lookup:
-			case lookup.err != nil:
+		for _, id := range ids {
+			if s.names.entries[id].lookup == lookup {
 				s.names.forgetEntry(id)
-			default:
-				s.names.setEntry(id, nameEntry{epoch: epoch, baseName: baseNames[index]})
 			}
 		}
 	})
 }
 
-// readNames returns the base name of each of ids after the commit of portionCount portions, or "" for a stream that has none.
-func (s *Sequencer) readNames(ctx context.Context, portionCount uint64, ids []series.StreamID) ([]string, error) {
+// readNames is a ReadNamesFunc that follows the commit of portionCount portions.
+func (s *Sequencer) readNames(ctx context.Context, portionCount uint64, ids []series.StreamID, report func(index int, baseName string)) error {
 	if err := s.waitForPortions(ctx, portionCount); err != nil {
-		return nil, err
+		return err
 	}
-	streams, err := s.config.DescribeStreams(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	baseNames := make([]string, len(ids))
-	for index, stream := range streams {
-		if stream != nil {
-			baseNames[index] = stream.BaseName()
-		}
-	}
-	return baseNames, nil
+	return s.config.ReadNames(ctx, ids, report)
 }
 
 // startRecording adds streams to savedOwnIDs, unless another call is doing that for its own. It requires the mutex.

@@ -222,7 +222,8 @@ func (s *Sequencer) HoldRestoredNames(ctx context.Context, streams []series.Stre
 	}
 	portionCount := s.setRestoredNames(restored)
 	release = func() { s.setRestoredNames(nil) }
-	present, err := s.readNames(ctx, portionCount, series.ListIDs(streams))
+	present := make([]string, len(streams))
+	err := s.readNames(ctx, portionCount, series.ListIDs(streams), func(index int, baseName string) { present[index] = baseName })
 	if err != nil {
 		return release, err
 	}

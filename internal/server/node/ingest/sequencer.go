@@ -52,6 +52,7 @@ type SequencerConfig struct {
 	// OwnStatusRefused is notified when a write needs the feature formernames.OwnStatusStreams.
 	OwnStatusRefused task.Signal
 	DescribeStreams  DescribeFunc
+	ReadNames        ReadNamesFunc
 	// RecordOwnIDs adds ids to the cluster's set, and returns that once a checkpoint has it.
 	RecordOwnIDs func(ctx context.Context, ids []series.StreamID) (ownids.Set, error)
 }

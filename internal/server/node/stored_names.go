@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/platform/ownids"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
+	"github.com/phasordb/phasordb/series"
+)
+
+// readNames is an ingest.ReadNamesFunc. It reports the names that the unflushed mutations show first, so those need no object store.
+func (n *Node) readNames(ctx context.Context, ids []series.StreamID, report func(index int, baseName string)) error {
+	// The set becomes complete only after the replay of each slice of release 0.5.0, which compared no names.
+	areOwnNamesCompared := n.configStore.Snapshot().Settings.OwnIDs.IsComplete()
+	states, release, err := n.SnapshotStreams(ctx, ids)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var flushed []int
+	for index, id := range ids {
+		deltas, err := listUnflushedIdentities(ctx, states[index], id)
+		if err != nil {
+			return err
+		}
+		switch change, _ := treeread.ResolveIdentity(deltas); {
+		case change.DeletesStream && change.Stream == nil:
+			report(index, "")
+		case change.DeletesStream, areOwnNamesCompared && hasOwnName(id, change.Stream):
+			report(index, series.Stream{ID: id, Name: change.Stream.Name}.BaseName())
+		default:
+			flushed = append(flushed, index)
+		}
+	}
+	return n.scheduler.ForEach(ctx, len(flushed), maxConcurrentDescriptions, func(ctx context.Context, position int) error {
+		index := flushed[position]
+		stream, err := n.describeStream(ctx, states[index], ids[index])
+		if err == nil && stream == nil {
+			report(index, "")
+		} else if err == nil {
+			report(index, stream.BaseName())
+		}
+		return err
+	})
+}
+
+// hasOwnName reports whether an owner accepts description, which can be nil, only after a comparison with the stored name.
+func hasOwnName(id series.StreamID, description *series.Stream) bool {
+	if description == nil {
+		return false
+	}
+	stream := series.Stream{ID: id, Name: description.Name}
+	return !ownids.IsDerived(stream) && !ownids.IsUnnamed(stream)
+}
+
+func listUnflushedIdentities(ctx context.Context, state tree.RangeState, id series.StreamID) ([]memtable.Delta, error) {
+	if state.Pending == nil {
+		return state.Deltas[id], nil
+	}
+	pending, err := state.Pending.ReadIdentities(ctx)
+	return slices.Concat(pending[id], state.Deltas[id]), err
+}
