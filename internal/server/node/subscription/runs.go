@@ -31,8 +31,6 @@ type runFilter struct {
 	undecidedStreams    []*pb.Stream
 	undecidedPointCount int
 	nextReadTime        time.Time
-	// isReadRequired is set while the sender cannot forward its next entry before it has decided all times.
-	isReadRequired bool
 	// outcomes belongs to one mutation.
 	outcomes map[*runWrite]runOutcome
 }
@@ -116,17 +114,28 @@ func (f *runFilter) isFull(pagePoints int) bool {
 
 func (f *runFilter) isReadDue(now time.Time) bool { return !now.Before(f.nextReadTime) }
 
-// requestRead ends the pause, and reports whether there is anything to read. With isRequired, that read cannot be deferred.
-func (f *runFilter) requestRead(isRequired bool) bool {
-	f.nextReadTime, f.isReadRequired = time.Time{}, isRequired && f.hasUndecided()
+// requestRead ends the pause, and reports whether there is anything to read.
+func (f *runFilter) requestRead() bool {
+	f.nextReadTime = time.Time{}
 	return f.hasUndecided()
 }
 
-// hasUndecidedColumn reports whether a column is a selected stream with undecided times.
-func (f *runFilter) hasUndecidedColumn(group *rangeGroup, columns *writebuffer.Columns) bool {
-	return slices.ContainsFunc(columns.ListIDs(), func(id series.StreamID) bool {
-		_, isListed := f.undecided[group.selected[id]]
-		return isListed
+// discardUndecided follows the deletion of the streams ids, which supersedes their writes. They need not be selected any more.
+func (f *runFilter) discardUndecided(ids []series.StreamID) {
+	if !f.hasUndecided() {
+		return
+	}
+	isDeleted := map[series.StreamID]bool{}
+	for _, id := range ids {
+		isDeleted[id] = true
+	}
+	f.undecidedStreams = slices.DeleteFunc(f.undecidedStreams, func(stream *pb.Stream) bool {
+		if !isDeleted[series.StreamID(stream.Id)] {
+			return false
+		}
+		f.undecidedPointCount -= len(f.undecided[stream].times)
+		delete(f.undecided, stream)
+		return true
 	})
 }
 

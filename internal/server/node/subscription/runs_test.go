@@ -2,7 +2,6 @@ package subscription
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -13,12 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 var runStreams = []series.Stream{series.Named("a"), series.Named("b"), series.Named("c")}
@@ -260,27 +260,75 @@ func TestSlowReadOfUndecidedTimesDelaysNoOtherStream(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeletionWaitsForDeferredRead(t *testing.T) {
+func TestDeferredReadDelaysNoWriteBehindAChangeOfItsStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*testRange)
+		expected map[int64]float64
+	}{
+		"deletion": {func(r *testRange) { r.deleteStream(runStreams[0]) }, map[int64]float64{}},
+		"deletion and a new run": {func(r *testRange) {
+			r.deleteStream(runStreams[0])
+			r.setStreamSnapshotDelay(0) // The session reads the metadata of a new stream.
+			r.write(runStreams[0], 5, 6, 0)
+			r.writeRun(runStreams[:1], 2, []int64{1})
+		}, map[int64]float64{1: 2, 5: 0}},
+		"tags": {func(r *testRange) {
+			r.updateTags(series.Stream{ID: runStreams[0].ID, Name: "a", Tags: map[string]string{"key": "value"}})
+		}, map[int64]float64{0: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRange(t, func(t *testing.T, r *testRange) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				m := r.startRunMirror(ctx)
+				r.setStreamSnapshotDelay(2 * time.Minute)
+				r.writeRun(runStreams[:1], 1, []int64{0})
+				time.Sleep(2 * deferralTimeout)
+				test.change(r)
+				r.write(runStreams[1], 0, 1, 1)
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				require.Len(t, m.content["b"], 1)
+				r.setStreamSnapshotDelay(0)
+				time.Sleep(3 * time.Minute)
+				synctest.Wait()
+				require.Equal(t, test.expected, m.content["a"])
+			})
+		})
+	}
+}
+
+func TestOfferThatWaitsForADeferredReadDelaysNoLiveWrite(t *testing.T) {
 	runWithRange(t, func(t *testing.T, r *testRange) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		m := r.startRunMirror(ctx)
+		r.write(runStreams[0], -2, -1, 0)
+		r.write(runStreams[1], -2, -1, 0)
+		require.NoError(t, r.log.addSession())
+		server := &Server{Scheduler: task.System, Log: r.log, Source: r, Trees: r.trees, Limits: r.limits, GetClosedSequence: r.getClosedSequence}
+		current := &session{Server: server, selection: new(selection), isOffered: task.NewSignal(), isTaken: task.NewSignal()}
+		var mutationCount atomic.Int64
+		go func() {
+			_ = newSender(current, func(response *pb.SubscribeResponse) error { // It ends with ctx.
+				mutationCount.Add(int64(len(response.Changes.Mutations)))
+				return nil
+			}).run(ctx)
+		}()
+		listing := &rangeListing{rangeStart: rangeStart{RangeEpoch: cluster.RangeEpoch{Epoch: 1}}, selected: runStreams}
+		require.NoError(t, current.makeOffer(ctx, offer{groups: []*rangeGroup{current.newRangeGroup(r.log.takeStamp(), listing)}}))
 		r.setStreamSnapshotDelay(2 * time.Minute)
 		r.writeRun(runStreams[:1], 1, []int64{0})
 		time.Sleep(2 * deferralTimeout)
-		r.deleteStream(runStreams[0])
+		offerResult := make(chan error, 1)
+		go func() { offerResult <- current.makeOffer(ctx, offer{}) }()
+		time.Sleep(time.Second)
 		r.write(runStreams[1], 0, 1, 1)
 		time.Sleep(time.Minute)
-		synctest.Wait()
-		var err error
-		if len(m.content["b"]) == 0 {
-			err = errors.New("the write to another stream waits for the read")
-		}
-		expectedfailure.RequireFailure(t, err, "waits for the read")
+		require.EqualValues(t, 1, mutationCount.Load())
+		require.Empty(t, offerResult)
 		r.setStreamSnapshotDelay(0)
-		time.Sleep(3 * time.Minute)
+		require.NoError(t, <-offerResult)
 		synctest.Wait()
-		require.Empty(t, m.content["a"])
-		require.Len(t, m.content["b"], 1)
+		require.EqualValues(t, 2, mutationCount.Load())
 	})
 }

@@ -35,6 +35,8 @@ type sender struct {
 	// progress and sequence are those of the last response. They do not advance while runs has undecided times.
 	progress stamp.Stamp
 	sequence uint64
+	// isOfferPostponed is set while an offer waits for the result of deferredRead.
+	isOfferPostponed bool
 	// pageCount is the number of pages of the Log since the last offer.
 	pageCount int
 	// deletionListings holds the newest one of each range, by index.
@@ -61,6 +63,12 @@ func (s *sender) run(ctx context.Context) error {
 		})
 		if err == nil && s.runs.isReadDue(s.Scheduler.Now()) {
 			err = s.sendUndecided(ctx)
+		}
+		if err == nil && s.isOfferPostponed {
+			err = s.takeOffer(ctx)
+			if !s.isOfferPostponed {
+				changed = nil // The new groups are behind.
+			}
 		}
 		if err != nil {
 			return err
@@ -118,10 +126,13 @@ func (s *sender) takeOverdueOffer(ctx context.Context) error {
 }
 
 // takeOffer reports the position of the new groups before it reads the Log, which may already lack their next entry.
+// That needs a progress, so it postpones the offer while any times are undecided.
 func (s *sender) takeOffer(ctx context.Context) error {
-	s.runs.isReadRequired = s.runs.hasUndecided()
 	if err := s.sendUndecided(ctx); err != nil {
 		return err
+	}
+	if s.isOfferPostponed = s.runs.hasUndecided(); s.isOfferPostponed {
+		return nil
 	}
 	taken := s.offered
 	s.offered = offer{}
@@ -170,7 +181,7 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 		if entry.countParts(page.end) == entry.countParts(group.position) {
 			break
 		}
-		if s.builder.isFull() || s.mustReadBefore(group, entry) {
+		if s.builder.isFull() || s.mustReadBefore(entry) {
 			return nil, nil
 		}
 		parts, hasFrames, err := s.takeParts(group, entry, page.end)
@@ -186,7 +197,7 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 	}
 	group.position = page.end
 	if reachesNextGroup {
-		if !s.runs.requestRead(true) {
+		if !s.requestRead() {
 			s.setGroups(s.groups)
 		}
 		return nil, nil
@@ -209,6 +220,7 @@ func (s *sender) forwardEntry(ctx context.Context, group *rangeGroup, entry logE
 		return s.builder.addProjection(entry.Mutation, group.selected)
 	case pb.Mutation_KIND_DELETE_STREAM:
 		s.runs.forgetStreams(group, entry.Columns)
+		s.runs.discardUndecided(entry.Columns.ListIDs())
 		s.removeStreams(group, entry.Columns.ListIDs())
 	case pb.Mutation_KIND_DESCRIBE:
 		return s.addStreams(ctx, group, entry)

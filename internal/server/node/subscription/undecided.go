@@ -64,33 +64,32 @@ type undecidedStream struct {
 	gap series.Interval
 }
 
-// mustReadBefore reports whether the sender must first decide its undecided times. An entry without points can change the selection.
-func (s *sender) mustReadBefore(group *rangeGroup, entry logEntry) bool {
+// mustReadBefore reports whether the sender must first try to decide its undecided times. An entry without points can change the selection.
+func (s *sender) mustReadBefore(entry logEntry) bool {
 	isFull := s.runs.isFull(s.Limits.PagePoints)
-	if entry.Kind.HasPoints() && !isFull {
-		return false
-	}
-	if s.deferredRead == nil {
-		return s.runs.requestRead(false)
-	}
-	if isFull {
+	if isFull && s.deferredRead != nil {
 		s.runs.mergeUndecided()
 	}
-	mayDeselect := entry.Kind == pb.Mutation_KIND_DELETE_STREAM || entry.Kind == pb.Mutation_KIND_UPDATE_TAGS
-	return mayDeselect && s.runs.hasUndecidedColumn(group, entry.Columns) && s.runs.requestRead(true)
+	return (isFull || !entry.Kind.HasPoints()) && s.requestRead()
 }
+
+// requestRead reports whether the sender has undecided times, and has not deferred their read. That is then due.
+func (s *sender) requestRead() bool { return s.deferredRead == nil && s.runs.requestRead() }
 
 // sendUndecided sends the stored values at the undecided times, which belong to the first group, and then reports its progress.
 // They can be newer than its position. That is harmless, because the entries up to their snapshot follow.
 //
-// Unless the read is required, a slow one is deferred. The sender then forwards later entries, which its result
+// A slow read is deferred. The sender then forwards later entries, which its result
 // could overwrite. That result therefore only shows that the next read is worth waiting for.
 func (s *sender) sendUndecided(ctx context.Context) error {
 	if !s.runs.hasUndecided() {
+		if s.deferredRead != nil && task.TryReceive(s.deferredRead.done) { // A deletion has discarded its times.
+			s.deferredRead = nil
+		}
 		return nil
 	}
 	startTime, timeout := s.Scheduler.Now(), deferralTimeout
-	if deferred := s.deferredRead; deferred != nil && !s.runs.isReadRequired {
+	if deferred := s.deferredRead; deferred != nil {
 		if !task.TryReceive(deferred.done) {
 			return nil
 		}
@@ -110,17 +109,13 @@ func (s *sender) sendUndecided(ctx context.Context) error {
 			return err
 		}
 	}
-	s.runs.isReadRequired = false
 	s.runs.nextReadTime = s.Scheduler.Now().Add(min(readPauseFactor*s.Scheduler.Since(startTime), maxReadPause))
 	return nil
 }
 
 func (s *sender) waitForRead(ctx context.Context, read *undecidedRead, timeout time.Duration) (isDone bool) {
-	if !s.runs.isReadRequired {
-		var cancel context.CancelFunc
-		ctx, cancel = s.Scheduler.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, timeout)
+	defer cancel()
 	return s.Scheduler.Wait(ctx, read.done)
 }
 
