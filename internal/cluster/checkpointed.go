@@ -41,6 +41,8 @@ type ReleaseTracker struct {
 	latest, released *State
 	// checkpointed replaces released once the retention ends, which then needs no further checkpoint.
 	checkpointed *State
+	// hasRetentionEnded is set from EndRetention until a state has that end too.
+	hasRetentionEnded bool
 	// waiting has later states than checkpointed, in ascending order of their flushes.
 	waiting []waitingState
 }
@@ -69,8 +71,13 @@ func (t *ReleaseTracker) Advance(state *State) (released *State) {
 		t.checkpointed = t.waiting[0].state
 		t.waiting = slices.Delete(t.waiting, 0, 1)
 	}
-	if !state.Stores.RetainsFlushes {
+	if t.hasRetentionEnded = t.hasRetentionEnded && state.Stores.RetainsFlushes; t.hasRetentionEnded || !state.Stores.RetainsFlushes {
 		t.released = t.checkpointed
 	}
 	return t.released
+}
+
+// EndRetention ignores the StoreList.RetainsFlushes of the last state, until a later one lacks it.
+func (t *ReleaseTracker) EndRetention() {
+	t.hasRetentionEnded, t.released = t.latest.Stores.RetainsFlushes, t.checkpointed
 }

@@ -685,6 +685,7 @@ type NodeStatus struct {
 	IsExpiryLate         bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                         // A retention is set, and the expiry clock is over a day behind the wall clocks.
 	UnmigratedRangeCount uint32               `protobuf:"varint,57,opt,name=unmigrated_range_count,json=unmigratedRangeCount,proto3" json:"unmigrated_range_count,omitempty"` // Its ranges whose catalog or metadata list still has one copy.
 	CheckpointError      string               `protobuf:"bytes,58,opt,name=checkpoint_error,json=checkpointError,proto3" json:"checkpoint_error,omitempty"`                   // It is empty unless the node's checkpoints keep failing.
+	BlockingDamage       string               `protobuf:"bytes,59,opt,name=blocking_damage,json=blockingDamage,proto3" json:"blocking_damage,omitempty"`                      // The damage for which the node has recently refused a mutation.
 	Devices              *DeviceSummary       `protobuf:"bytes,75,opt,name=devices,proto3" json:"devices,omitempty"`                                                          // Only the owner of range 0 has it.
 	Role                 PlacementRole        `protobuf:"varint,80,opt,name=role,proto3,enum=phasordb.v1.PlacementRole" json:"role,omitempty"`
 	// The range that has write buffers for the most streams, and their count.
@@ -1008,6 +1009,13 @@ func (x *NodeStatus) GetUnmigratedRangeCount() uint32 {
 func (x *NodeStatus) GetCheckpointError() string {
 	if x != nil {
 		return x.CheckpointError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetBlockingDamage() string {
+	if x != nil {
+		return x.BlockingDamage
 	}
 	return ""
 }
@@ -1462,7 +1470,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1a.phasordb.v1.PlacementRoleH\x00R\x04role\x88\x01\x01\x12%\n" +
 	"\x0erequired_group\x18\x02 \x01(\tR\rrequiredGroupB\a\n" +
-	"\x05_role\"\x9b\x11\n" +
+	"\x05_role\"\xc4\x11\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -1509,7 +1517,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalled\x12$\n" +
 	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLate\x124\n" +
 	"\x16unmigrated_range_count\x189 \x01(\rR\x14unmigratedRangeCount\x12)\n" +
-	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointError\x124\n" +
+	"\x10checkpoint_error\x18: \x01(\tR\x0fcheckpointError\x12'\n" +
+	"\x0fblocking_damage\x18; \x01(\tR\x0eblockingDamage\x124\n" +
 	"\adevices\x18K \x01(\v2\x1a.phasordb.v1.DeviceSummaryR\adevices\x12.\n" +
 	"\x04role\x18P \x01(\x0e2\x1a.phasordb.v1.PlacementRoleR\x04role\x12!\n" +
 	"\fwidest_range\x18Q \x01(\rR\vwidestRange\x129\n" +

@@ -17,7 +17,7 @@ The restore needed no change: it returns each range to the head of the remaining
 **When it ends.** The first limit was a third of the quota, below the use at which flushes begin and would free nothing. But unflushed records count, so a busy group had no protection at all.
 It now ends 5 s before the first refusal at the rate of the last second, between a third and 80% of the quota. It also ends 5 s before a write would wait for space in the replicas' directories, whose log has at most 4 GiB.
 That rule first used their percentage, with a limit of up to 90%. A run on separate machines showed the mistake: if the disk limits the quota, writes wait from about 81% on. The replicas now report the bytes.
-The flusher does not see the retained bytes, so it flushes no more often than without them. If the last store fails, the end of the retention still frees all that a checkpoint has. If etcd fails, only the rest of the quota remains for that outage.
+The flusher does not see the retained bytes, so it flushes no more often than without them. If the last store fails, the end of the retention still frees all that a checkpoint has. If etcd fails, [the replicas end it](../bugs/object-stores/retained-flushes-refuse-writes-without-a-quorum.md).
 A node also ends it for a drain of a group and for a group that has lost a majority of its disks, because both wait for a release. It does not begin again during the same absence: the records in between are gone.
 
 **What remains lost.** Once the flag has ended, the flushes of the whole absence are in one store. No design can avoid that with bounded journals and continuing writes.

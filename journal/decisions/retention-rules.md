@@ -71,7 +71,7 @@ The 80,000 streams are 20,000 for each node, against 12,500 when 64 nodes have 8
 In the last run, the starved nodes were sealed 22 times, as in S18, and a moved range waits for the next pass of its new owner, up to a flush interval later.
 Its requests grew from one for 20 streams to over one for each. We suspect that the nodes of a step leave the cache between its plan and its commit, but did not confirm that.
 
-The shared traversal does not cover rollups. Windows of all 8,000 streams took about 2,800 requests and 14 s before the expiry, and 15,600 and 98 s after it. That was not changed.
+The shared traversal does not cover rollups. Windows of all 8,000 streams took about 2,800 requests and 14 s before the expiry, and 15,600 and 98 s after it. [Both are fixed now](../bugs/storage/expiry-reads-each-stream.md).
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -296,6 +297,55 @@ func TestScenarioRetainedFlushesYieldToTheJournalQuota(t *testing.T) {
 		if stall := c.GetMaxWriteLatency(start); stall > 100*time.Millisecond {
 			c.Fail("no write waits for the retention", "one took %v", stall)
 		}
+	})
+}
+
+// The outage fills less than the quota, but more than the part that the retention has left.
+func TestScenarioRetainedFlushesYieldWithoutTheConfigStore(t *testing.T) {
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Replica.QuotaBytes = true, 4, 4, 96<<10
+	const outage = 45 * time.Second
+	runWithOutage := func(name string, finish func(*Cluster)) {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, settings, func(c *Cluster) {
+				c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+				c.InterruptStore(c.SiteStores[1], 2*outage+10*time.Second, false, listNodeHosts(c)...)
+				waitForRetention(c, true)
+				for c.Replicas[0].getStatus().Usage.UsedBytes < settings.Replica.QuotaBytes*45/100 && c.GetState().Stores.RetainsFlushes {
+					c.Sleep(100 * time.Millisecond)
+				}
+				start := c.Now()
+				for _, member := range c.EtcdMembers {
+					member.Crash(outage)
+				}
+				c.Sleep(outage - time.Second)
+				if stall := c.GetMaxWriteLatency(start); stall > 100*time.Millisecond || !c.GetState().Stores.RetainsFlushes ||
+					c.describeStalledStream(func(s *stream) bool { return s.acknowledgedAt < c.Now()-2*time.Second }) != "" {
+					c.Fail("no write waits for the retention", "one took %v or has not ended, with %+v", stall, c.GetState().Stores)
+				}
+				finish(c)
+			})
+		})
+	}
+	runWithOutage("all servers restart", func(c *Cluster) {
+		crashAllNodes(c)
+		for _, replica := range c.Replicas {
+			replica.Crash(100 * time.Millisecond)
+		}
+		c.Sleep(10 * time.Second)
+		if c.GetState().Stores.RetainsFlushes {
+			c.Fail("the status learns of the end", "%+v", c.GetState().Stores)
+		}
+	})
+	runWithOutage("the config store is lost", func(c *Cluster) {
+		c.LoseConfigStore(0)
+		c.InterruptStore(c.SiteStores[0], 5*time.Second, false, c.OperatorHost)
+		err := c.Restore(replacingRestore, time.Minute)
+		if report := fmt.Sprint(err); !strings.Contains(report, "lacks the last flushes") || strings.Contains(report, "the journals have kept") {
+			c.Fail("a restore from the absent store reports the loss", "it returned %v", err)
+		}
+		c.Sleep(5 * time.Second)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 	})
 }
 

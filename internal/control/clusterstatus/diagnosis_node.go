@@ -35,6 +35,11 @@ func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journ
 			"Resolve the error. Until then, the replicas free no journal space, and writes are refused once the journal is full.",
 			"node %s cannot save a checkpoint: %s", journal.Node, report.CheckpointError)
 	}
+	if report.BlockingDamage != "" {
+		problems.add(critical, "damage_blocks_writes",
+			"Run `phasordb verify`, and restore the object that it prints. If that is lost, run `phasordb verify --range INDEX --drop-damaged`.",
+			"node %s refuses some writes, such as those to streams with IDs of their own, because it cannot check them: %s", journal.Node, report.BlockingDamage)
+	}
 	if report.UnmigratedRangeCount > 0 {
 		problems.add(warning, "migration_incomplete",
 			"Wait while the node writes the second copies. If this persists, check its log, and run `phasordb verify`.",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -56,7 +57,7 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	if count := revertedCount.Load(); count > 0 && !r.canReplayFlushes(base, stored) {
 		risk := fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
 			count, stored.Generation, stored.Revision)
-		if base.Stores.RetainsFlushes {
+		if base.Stores.RetainsFlushes && !hasEndedRetention(stored, r.candidates) {
 			risk += "; the journals have kept the writes and deletions since the last store left, but not the undos, preferences and snapshots"
 		}
 		risks = append(risks, risk)
@@ -103,6 +104,13 @@ func (r *restorer) isStoreMoved(ctx context.Context, stored *cluster.State) (boo
 	}
 	isUsed, err := storeidentity.IsUsedLocation(ctx, r.objects, r.config.StoreLocationDigest)
 	return !isUsed, err
+}
+
+// hasEndedRetention reports whether a replica may have freed flushes that stored lacks, which it does without the config store if it needs the space.
+func hasEndedRetention(stored *cluster.State, candidates []candidate) bool {
+	return slices.ContainsFunc(candidates, func(other candidate) bool {
+		return !other.state.Stores.RetainsFlushes && !lineage.PermitsDeletionsOf(stored, other.state)
+	})
 }
 
 // canReplayFlushes reports whether the journals still hold each flush of base that stored lacks, and no snapshot needs its objects.

@@ -187,6 +187,22 @@ func TestLeavesOfATruncatedObjectAreSavedOnce(t *testing.T) {
 	require.LessOrEqual(t, len(r.readObjects("salvage/")), fileCount+5)
 }
 
+// Each extent overlaps all others, as after many overwrites, so no point can be decided before the last one.
+func TestPointsOfOverlappingExtentsAreSortedOnlyAFewTimes(t *testing.T) {
+	const extentCount, pointCount = 500, 100
+	saver, sortCount := &streamSaver{files: map[string]*series.Points{}}, 0
+	for range extentCount {
+		if saver.isDecisionDue() {
+			saver.decidePoints(0)
+			sortCount++
+		}
+		for time := range int64(pointCount) {
+			saver.undecided = append(saver.undecided, foundPoint{time: time, extent: new(storedExtent)})
+		}
+	}
+	require.InDelta(t, 10, sortCount, 5)
+}
+
 func TestSavePoints(t *testing.T) {
 	a, b := series.Named("a"), series.Named("b")
 	newRange := func(t *testing.T) (*testRange, treeformat.RangeRoot, treeformat.Entry) {

@@ -23,6 +23,8 @@ type streamSaver struct {
 	stream *lostStream
 	// undecided has the points whose times a later extent can also have.
 	undecided []foundPoint
+	// remainingCount is the number of those that the last decision has left.
+	remainingCount int
 	// files has the unsaved points by their directory below prefix.
 	files         map[string]*series.Points
 	bufferedCount int
@@ -45,7 +47,9 @@ func (s *streamSaver) saveExtents(ctx context.Context) error {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.object, b.object))
 	})
 	for index := range extents {
-		s.decidePoints(extents[index].First)
+		if s.isDecisionDue() {
+			s.decidePoints(extents[index].First)
+		}
 		if s.bufferedCount >= maxBufferedPoints {
 			if err := s.saveFiles(ctx); err != nil {
 				return err
@@ -94,6 +98,9 @@ func (s *streamSaver) addVersions(leaf multirun.Points, extent *storedExtent) {
 	}
 }
 
+// isDecisionDue keeps the sorts of overlapping extents from taking quadratic time.
+func (s *streamSaver) isDecisionDue() bool { return len(s.undecided) > 2*s.remainingCount }
+
 // decidePoints moves the undecided points before end to the files. Of the values of one time, each source contributes that of its
 // last flush. If those differ, nothing shows which is current, so each gets a directory of its own.
 func (s *streamSaver) decidePoints(end int64) {
@@ -122,7 +129,7 @@ func (s *streamSaver) decidePoints(end int64) {
 			s.addPoint(candidate.directory+"ambiguous-"+candidate.extent.source+"/", candidate.time, candidate.value)
 		}
 	}
-	s.undecided = append(s.undecided[:0], rest...)
+	s.undecided, s.remainingCount = append(s.undecided[:0], rest...), len(rest)
 }
 
 func (s *streamSaver) addPoint(directory string, time int64, value float64) {

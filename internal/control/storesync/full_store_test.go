@@ -86,8 +86,18 @@ func TestFullStoreLosesOnlyTheDataThatTheClusterHasDeletedAndThenJoins(t *testin
 				time.Sleep(waitTimeout)
 				require.Equal(t, cluster.StoreAbsent, f.getStore("target").State)
 				require.True(t, hasObject(replaced), "it is the second copy of live points")
-
 				stop()
+
+				withPoints := f.Snapshot().Ranges[0]
+				f.flushChange(func(buffer *memtable.Buffer) {
+					buffer.Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime})
+				})
+				stop = f.startJoins()
+				time.Sleep(waitTimeout)
+				require.True(t, hasObject(replaced), "it is the second copy of points that an undo can restore")
+				stop()
+				f.changeState(func(state *cluster.State) { state.Ranges[0] = withPoints })
+
 				f.flushChange(func(buffer *memtable.Buffer) {
 					buffer.DeleteInterval(series.Interval{Start: series.MinTime, End: 3 * pointCount})
 				})

@@ -10,6 +10,8 @@ const (
 	urgentWatermark  = 0.65
 	// CommonFlushWatermark is where all nodes flush by default.
 	CommonFlushWatermark = RefusalWatermark - (RefusalWatermark-FlushWatermark)/3
+	// RetentionWatermark is the highest use of the quota at which the journals keep flushed records for an absent object store.
+	RetentionWatermark = 0.8
 	// RefusalWatermark is the lowest utilization at which a write is refused. The space above
 	// it can be reserved for light producers.
 	RefusalWatermark = 0.875

@@ -19,7 +19,7 @@ const (
 	releaseTime  = 5 * time.Second
 	growthWindow = time.Second
 	// It leaves at least minRetentionMargin for a burst, and lasts at least to minRetentionUtilization.
-	minRetentionMargin      = 0.075
+	minRetentionMargin      = admission.RefusalWatermark - admission.RetentionWatermark
 	minRetentionUtilization = 1.0 / 3
 	// Writes wait for a replica's rewrites once its directory has less than half of this part of the quota left.
 	minDirectoryShare      = 1.0 / 32

@@ -35,6 +35,8 @@ type checkpointWriter struct {
 	isFromPeer atomic.Bool
 	// deferred is the newest state of saveOrDefer that did not fit on the disk, or nil.
 	deferred atomic.Pointer[cluster.State]
+	// omitsRetention is set while the replica frees records in spite of cluster.StoreList.RetainsFlushes.
+	omitsRetention atomic.Bool
 	// sizeBytes is the size of the last checkpoint that was encoded.
 	sizeBytes atomic.Int64
 }
@@ -84,14 +86,36 @@ func (w *checkpointWriter) publishState(state *cluster.State, isFromPeer bool) e
 	if saved != nil && state.Revision <= saved.Revision {
 		return nil
 	}
+	if err := w.writeState(state); err != nil {
+		return err
+	}
+	w.isFromPeer.Store(isFromPeer)
+	return nil
+}
+
+// writeState requires the mutex.
+func (w *checkpointWriter) writeState(state *cluster.State) error {
+	if w.omitsRetention.Load() && state.Stores.RetainsFlushes {
+		state = state.Clone()
+		state.Stores.RetainsFlushes = false
+	}
 	encoded := configstore.EncodeCheckpoint(state)
 	w.sizeBytes.Store(int64(len(encoded)))
 	if err := vfs.PublishDurably(w.directory, checkpointName, encoded); err != nil {
 		return err
 	}
-	w.isFromPeer.Store(isFromPeer)
 	w.saved.Store(state)
 	return nil
+}
+
+// omitRetention sets omitsRetention, and applies it to the saved checkpoint. It requires an earlier save.
+func (w *checkpointWriter) omitRetention() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.omitsRetention.Store(true); !w.saved.Load().Stores.RetainsFlushes {
+		return nil
+	}
+	return w.writeState(w.saved.Load())
 }
 
 // saveIfUrgent saves state at once if it has another disk of a replica, or another format version.

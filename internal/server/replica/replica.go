@@ -206,6 +206,7 @@ func (r *Replica) startTasks(ctx context.Context) {
 	r.scheduler.Go(func() { r.runSync(ctx) })
 	r.scheduler.Go(func() { r.runScrub(ctx) })
 	r.scheduler.Go(func() { r.runDetector(ctx) })
+	r.scheduler.Go(func() { r.limitFlushRetention(ctx) })
 	repeat(protocol.LivenessTickInterval, r.reportLiveness)
 	repeat(maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(r.scheduler.Now())) })
 	repeat(maintainInterval, r.store.EvictRecords)

@@ -23,6 +23,9 @@ const (
 	maxStepRollupLeaves = 16
 )
 
+// The nodes of maxPreloadedStreams share their requests, and stay in the cache until they are used.
+const maxPreloadedStreams = 256
+
 // Cutoffs is the retention rule of a stream at one time.
 type Cutoffs struct {
 	// The points before PointsBefore expire. Those from StatisticsBefore on leave rollups.
@@ -140,10 +143,15 @@ func (s *Store) listExpiringStreams(ctx context.Context, encodedRoot []byte, get
 // groupByInterval chooses the interval of each of streams. Those of one rate and age get the same one, and can share their reads.
 func (p *expiryPlanner) groupByInterval(ctx context.Context, streams []*expiringStream) (map[series.Interval][]*expiringStream, error) {
 	failures := make([]error, len(streams))
-	err := p.store.Executor.ForEach(len(streams), maxConcurrentStreams, func(index int) error {
-		streams[index].interval, failures[index] = p.chooseInterval(ctx, streams[index])
-		return ctx.Err()
-	})
+	var err error
+	for start := 0; start < len(streams) && err == nil; start += maxPreloadedStreams {
+		part := streams[start:min(start+maxPreloadedStreams, len(streams))]
+		p.preloadSearches(ctx, part)
+		err = p.store.Executor.ForEach(len(part), maxConcurrentStreams, func(index int) error {
+			part[index].interval, failures[start+index] = p.chooseInterval(ctx, part[index])
+			return ctx.Err()
+		})
+	}
 	groups := map[series.Interval][]*expiringStream{}
 	for index, stream := range streams {
 		if p.streamError = cmp.Or(p.streamError, failures[index]); failures[index] == nil && stream.interval.Start < stream.interval.End {
@@ -151,6 +159,32 @@ func (p *expiryPlanner) groupByInterval(ctx context.Context, streams []*expiring
 		}
 	}
 	return groups, err
+}
+
+// preloadSearches caches the nodes that chooseInterval will read, one level of all streams at a time. It does not predict late points.
+func (p *expiryPlanner) preloadSearches(ctx context.Context, streams []*expiringStream) {
+	var searches []pointSearch
+	for _, stream := range streams {
+		for _, leafCount := range []uint64{maxStepLeaves, maxStepRollupLeaves} {
+			searches = append(searches, pointSearch{stream.stored.Tops, series.MinTime, leafCount * uint64(p.store.Shape.LeafPoints)})
+		}
+	}
+	for len(searches) > 0 {
+		var loads []treeload.EntryLoad
+		var continued []pointSearch
+		for _, search := range searches {
+			if entry := search.skipEntries(); entry != nil && entry.Height > 1 {
+				loads, continued = append(loads, treeload.EntryLoad{Entry: entry, Interval: series.AllTime, IsCached: true}), append(continued, search)
+			}
+		}
+		if p.store.NewLoader(ctx).LoadMany(loads) != nil {
+			return // chooseInterval reports that for only the affected streams.
+		}
+		for index := range continued {
+			continued[index].entries = loads[index].Children
+		}
+		searches = continued
+	}
 }
 
 // chooseInterval returns an empty interval if no point of stream can expire.
@@ -178,25 +212,41 @@ func (p *expiryPlanner) chooseInterval(ctx context.Context, stream *expiringStre
 	return series.Interval{Start: start, End: min(end, stream.PointsBefore)}, err
 }
 
-// findTimeAfterPoints returns a time before which entries have up to about pointCount points from start on, or series.EndOfTime if they have fewer. It reads no bottom node.
-func findTimeAfterPoints(loader *treeload.Loader, entries []treeformat.Entry, start int64, pointCount uint64) (int64, error) {
-	for index := range entries {
-		switch entry := &entries[index]; {
-		case entry.Last < start:
-		case entry.Count < pointCount:
-			pointCount -= entry.Count
-		case entry.Height <= 1:
-			return entry.Last + 1, nil
+// pointSearch seeks the entry that has the point which follows pointCount points from start on.
+type pointSearch struct {
+	entries    []treeformat.Entry
+	start      int64
+	pointCount uint64
+}
+
+// skipEntries returns that one of s.entries, or nil if they have fewer points. It subtracts the earlier ones from s.pointCount.
+func (s *pointSearch) skipEntries() *treeformat.Entry {
+	for index := range s.entries {
+		switch entry := &s.entries[index]; {
+		case entry.Last < s.start:
+		case entry.Count < s.pointCount:
+			s.pointCount -= entry.Count
 		default:
-			children, err := loader.LoadChildren(entry)
-			if err != nil {
-				return 0, err
-			}
-			limit, err := findTimeAfterPoints(loader, children, start, pointCount)
-			return min(limit, entry.Last+1), err
+			return entry
 		}
 	}
-	return series.EndOfTime, nil
+	return nil
+}
+
+// findTimeAfterPoints returns a time before which entries have up to about pointCount points from start on, or series.EndOfTime if they have fewer. It reads no bottom node.
+func findTimeAfterPoints(loader *treeload.Loader, entries []treeformat.Entry, start int64, pointCount uint64) (limit int64, err error) {
+	limit = series.EndOfTime
+	for search := (pointSearch{entries, start, pointCount}); err == nil; {
+		entry := search.skipEntries()
+		if entry == nil {
+			break
+		}
+		if limit = entry.Last + 1; entry.Height <= 1 {
+			break
+		}
+		search.entries, err = loader.LoadChildren(entry)
+	}
+	return limit, err
 }
 
 // summarizeBatch omits the streams that it cannot read, and those whose status words it cannot read.

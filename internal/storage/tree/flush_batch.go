@@ -158,6 +158,9 @@ func (f *flush) planBatch(update *RangeUpdate, stored treeformat.Catalog, ids []
 			stream.deltas = slices.Concat(deltas, expiries)
 		}
 		batch.prefetch.addStream(stream, update.Relocation.SelectStream(update.Range, id))
+		if change := update.expiries[id]; change != nil && stream.stored != nil {
+			batch.prefetch.addRollupPaths(stream.stored.Expiry, change)
+		}
 	}
 	return batch
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
+	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -29,6 +30,38 @@ type batchPrefetch struct {
 	remainingBytes int64
 	// needed has the blobs of the next round.
 	needed []*treeformat.Pointer
+	// rollupPaths has the entries of the last round in the trees of rollups.
+	rollupPaths []rollupPath
+}
+
+// rollupPath is an entry on the way to the rollup at time, or to the last one if that is series.EndOfTime.
+type rollupPath struct {
+	entry *treeformat.Entry
+	time  int64
+}
+
+// addRollupPaths predicts the edges that change rewrites: the end, to which it adds rollups, and the start, from which they expire. stored can be nil.
+func (p *batchPrefetch) addRollupPaths(stored *treeformat.Expiry, change *ExpiryChange) {
+	tops := stored.GetRollups()
+	if len(tops) == 0 {
+		return
+	}
+	p.remainingBytes += 2 * int64(1+tops[0].Height) * prefetchBytesPerLevel
+	if len(change.leaves) > 0 {
+		p.descendRollups(tops, series.EndOfTime)
+	}
+	p.descendRollups(tops, rollup.AlignDown(change.statisticsBefore, stored.Width))
+}
+
+// descendRollups adds the one of entries that a path to time needs, if there is any.
+func (p *batchPrefetch) descendRollups(entries []treeformat.Entry, time int64) {
+	for index := range entries {
+		entry := &entries[index]
+		isExtended := time == series.EndOfTime && index == len(entries)-1 && (entry.Height > 0 || entry.Length < minRollupLeafBytes)
+		if isExtended || entry.First < time && time <= entry.Last {
+			p.needed, p.rollupPaths = append(p.needed, &entry.Pointer), append(p.rollupPaths, rollupPath{entry, time})
+		}
+	}
 }
 
 // streamPrefetch is the progress of a batchPrefetch in one tree.
@@ -45,16 +78,21 @@ type streamPrefetch struct {
 
 // addStream adds the expected size of the reads for stream to remainingBytes.
 func (p *batchPrefetch) addStream(stream *streamFlush, relocation treewalk.StreamRelocation) {
-	if stream.stored == nil || len(stream.stored.Tops) == 0 {
+	if stream.stored == nil {
+		return
+	}
+	if len(stream.deltas) == 0 {
+		for _, tops := range stream.stored.GetTrees() {
+			for index := range tops {
+				if top := &tops[index]; top.Height <= treeformat.MaxEdgeHeight && relocation.AffectsSubtree(top) {
+					p.needed, p.remainingBytes = append(p.needed, &top.Pointer), p.remainingBytes+int64(top.Length)
+				}
+			}
+		}
 		return
 	}
 	tops := stream.stored.Tops
-	if len(stream.deltas) == 0 {
-		for index := range tops {
-			if top := &tops[index]; top.Height <= treeformat.MaxEdgeHeight && relocation.AffectsSubtree(top) {
-				p.needed, p.remainingBytes = append(p.needed, &top.Pointer), p.remainingBytes+int64(top.Length)
-			}
-		}
+	if len(tops) == 0 {
 		return
 	}
 	// Tails are not decoded yet, so each stream may change a leaf of its last top.
@@ -100,6 +138,12 @@ func (p *batchPrefetch) readBlobs(ctx context.Context, storage *treeload.Storage
 				return nil, err
 			}
 			p.predictNextLevel(loader, &p.streams[index])
+		}
+		paths := p.rollupPaths
+		p.rollupPaths = nil
+		for _, path := range paths {
+			content, _ := loader.FindCached(path.entry)
+			p.descendRollups(content.Children, path.time)
 		}
 	}
 	p.streams = nil

@@ -7,4 +7,5 @@
 - **Rejected:** applying all missed deletions. They include the catalogs of the store's own checkpoint, and objects that a compaction has replaced, so it would have stopped being a second copy.
 - **Test:** `TestFullStoreLosesOnlyTheDataThatTheClusterHasDeletedAndThenJoins`. With real processes and two S3 servers, the full store fell from 10.2 to 3.5 MB, and was synchronized 12 s after the command. Before, it had not joined after 150 s.
 - **Cost:** a restore from that store before its return finds damage in the expired periods. A store that refuses uploads for another reason loses the same objects.
+- **A bug of that fix,** which an independent model tester found: points that only the undo log had counted as gone. After the loss of the other store, their undo failed. The undo log now counts too, which the same test and the script show.
 - **Limit:** a rule that keeps statistics frees nothing, because the store lacks those. Neither does an object that also has the metadata list, or points of a stream with a longer retention.

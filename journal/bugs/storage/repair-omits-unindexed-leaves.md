@@ -8,4 +8,5 @@
 - **Failed first:** of 1 MiB of random bytes, 6,543 parts decoded as leaves. A short leaf must now equal the encoding of its points, which 132 of them did. The test with 100 streams gets 4 false files of one point.
 - **Tests:** `TestLeavesOfATruncatedObjectAreSavedOnce`, and in `TestSavePoints` the parts `node_above_an_object_with_a_damaged_header` and `statistics_of_expired_points`.
 - **Cost:** each repair reads and searches every object without an index. Bytes that are no leaves take about 2 s for each MiB.
+- **Also changed:** the found points were sorted again for each extent, which is quadratic after many overwrites. They now are when their number has doubled. A tester saw a repair take 4 minutes, which was neither profiled nor repeated.
 - **Limit:** a leaf with non-finite values has no certain end unless another leaf follows. Such a last leaf is omitted, and its object is kept.

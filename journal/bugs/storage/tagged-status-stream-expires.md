@@ -9,4 +9,7 @@ Adding `kind=status` to such a stream was rejected, because that changes a user'
 
 **Cost.** With a rule that keeps statistics, each node calls all others once in a pass, and each call filters the names and tags of its ranges. While a range is unavailable, no node summarizes points.
 
+That includes a range whose names are damaged (known issue S83), which `TestKnownIssueDamagedNamesStopTheStatisticsOfAllRanges` shows. Summarizing the streams whose extremes are no integers was considered and rejected:
+a status stream can have such values, which count as flags. So nothing but the damaged tags says which words are needed, and a delay is better than their deletion.
+
 **Test.** `TestChangesOfRetention/TaggedStatusStreamKeepsWords`.

@@ -26,6 +26,8 @@ const (
 	// A probe of the object store counts as failing after its timeout, but is canceled only after
 	// objectStoreProbeLifetime. The late response of a slow store thus ends the failure.
 	objectStoreProbeLifetime = 12 * time.Second
+	// damageReportTime exceeds the interval at which a producer retries.
+	damageReportTime = 10 * time.Second
 	// An operation is reported once it has failed this many times in succession.
 	reportedFailureCount = 3
 )
@@ -35,7 +37,7 @@ type Recorder struct {
 	scheduler task.Scheduler
 
 	configStore, objectStore, storeWrites, garbageCollection, checkpoints failureCounter
-	lastRefusal                                                           atomic.Pointer[writeRefusal]
+	lastRefusal, lastDamage                                               atomic.Pointer[writeRefusal]
 	isExpiryLate                                                          atomic.Bool
 	unmigratedRangeCount                                                  atomic.Uint32
 }
@@ -131,8 +133,11 @@ func (r *Recorder) StartProbes(ctx context.Context, probeConfigStore, probeObjec
 	})
 }
 
-// RecordRefusal keeps cause if it is a lack of space.
+// RecordRefusal keeps cause if it is a lack of space, or damage.
 func (r *Recorder) RecordRefusal(cause error) {
+	if series.HasCode(cause, series.CodeDataLoss) {
+		r.lastDamage.Store(&writeRefusal{cause, r.scheduler.Now()})
+	}
 	if series.HasCode(cause, series.CodeJournalFull) || series.HasCode(cause, series.CodeOverloaded) {
 		r.lastRefusal.Store(&writeRefusal{cause, r.scheduler.Now()})
 	}
@@ -156,6 +161,9 @@ func (r *Recorder) AddToStatus(status *pb.NodeStatus) {
 		status.CheckpointError = err.Error()
 	}
 	status.IsExpiryLate, status.UnmigratedRangeCount = r.isExpiryLate.Load(), r.unmigratedRangeCount.Load()
+	if damage := r.lastDamage.Load(); damage != nil && r.scheduler.Since(damage.time) < damageReportTime {
+		status.BlockingDamage = damage.cause.Error()
+	}
 	refusal := r.lastRefusal.Load()
 	if refusal != nil && r.scheduler.Since(refusal.time) < ingest.RateWindow && status.GetRecentPointsPerSecond() == 0 {
 		status.WriteRefusal = refusal.cause.Error()

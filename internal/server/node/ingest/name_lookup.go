@@ -53,6 +53,9 @@ func (s *session) waitForNames(ctx context.Context, ranges []awaitedRange) error
 		}
 	}
 	if refused != nil {
+		if damage := s.sequencer.names.damage.Swap(nil); damage != nil {
+			s.onRefused(*damage)
+		}
 		return describeMissingRanges(refused)
 	}
 	s.receivedAt = s.scheduler.Now() // The wait says nothing about the load of this node.
@@ -80,6 +83,9 @@ func (s *Sequencer) startNameTask(started *nameTask, run func(context.Context) e
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		finish()
+		if series.HasCode(started.err, series.CodeDataLoss) {
+			s.names.damage.Store(&started.err)
+		}
 		isExpected := started.err == nil || series.HasCode(started.err, series.CodeNotOwner) || s.config.JournalContext.Err() != nil
 		if now := s.config.Scheduler.Now(); !isExpected && now.After(s.names.nextWarningTime) {
 			s.names.nextWarningTime = now.Add(time.Minute)

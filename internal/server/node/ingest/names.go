@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -51,6 +52,8 @@ type nameTable struct {
 	ownIDs, savedOwnIDs ownids.Set
 	recording           *nameTask // It is nil unless IDs are being added to savedOwnIDs.
 	nextWarningTime     time.Time
+	// damage is the last error with series.CodeDataLoss that no session has reported. It needs no mutex.
+	damage atomic.Pointer[error]
 }
 
 // nameEntry is valid for one epoch of the range of its stream.

@@ -174,7 +174,7 @@ func (t *traversal) traverseGroup(ctx context.Context, streams []traversedStream
 			loadCounts[index], totalBytes = len(loads)-previousCount, totalBytes+sizes[index]
 		}
 		if totalBytes == 0 {
-			return t.visitGroup(ctx, streams)
+			return t.visitWithRollups(ctx, streams)
 		}
 		if totalBytes > t.store.MaxGroupBytes && len(streams) > 1 {
 			return t.divideGroup(ctx, streams, sizes)

@@ -1,0 +1,18 @@
+package store
+
+import "github.com/phasordb/phasordb/internal/pb"
+
+// GetUsage returns that part of GetStatus.
+func (s *Store) GetUsage() *pb.JournalUsage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getUsage()
+}
+
+// EndFlushRetention is cluster.ReleaseTracker.EndRetention.
+func (s *Store) EndFlushRetention() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releases.Advance(s.releaseState)
+	s.releases.EndRetention()
+}
