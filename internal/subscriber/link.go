@@ -209,7 +209,7 @@ func (l *link) acceptResponse(layouts *layoutTable, response *pb.SubscribeRespon
 		return err
 	}
 	cost := admission.MessageCost + time.Duration(sizeBytes)*admission.CopiedByteCost
-	if err := admission.Charge(l.ctx, admission.Bulk, cost); err != nil {
+	if err := admission.Charge(l.ctx, admission.Subscription, cost); err != nil {
 		return err
 	}
 	l.waitBetweenLargeResponses(mutations)

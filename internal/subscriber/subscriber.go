@@ -203,7 +203,7 @@ func (s *Subscriber) Next(ctx context.Context) (series.ChangeBatch, error) {
 	}
 	var batch series.ChangeBatch
 	// The changes that arrive during a wait for admission join this batch.
-	err := admission.RunInClass(ctx, admission.Bulk, func(context.Context) (err error) {
+	err := admission.RunInClass(ctx, admission.Subscription, func(context.Context) (err error) {
 		if batch, err = s.decodeBatch(); err != nil {
 			s.fail(err)
 		}

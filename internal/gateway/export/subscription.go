@@ -54,7 +54,7 @@ type eventWriter struct {
 }
 
 func (w *eventWriter) writeBatch(ctx context.Context, batch series.ChangeBatch) error {
-	err := admission.RunInClass(ctx, admission.Bulk, func(ctx context.Context) error {
+	err := admission.RunInClass(ctx, admission.Subscription, func(ctx context.Context) error {
 		w.taskContext = ctx
 		return w.encoder.EncodeBatch(batch)
 	})

@@ -11,7 +11,6 @@ import (
 	"github.com/phasordb/phasordb/internal/gateway/events"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/virtual"
 )
 
@@ -62,7 +61,7 @@ func checkEventDelay(t *testing.T, areWritesLate bool) error {
 	return nil
 }
 
-func TestKnownIssueSheddingDelaysHTTPSubscriptions(t *testing.T) {
+func TestSheddingOfExportsDelaysNoHTTPSubscription(t *testing.T) {
 	require.NoError(t, checkEventDelay(t, false))
-	expectedfailure.RequireFailure(t, checkEventDelay(t, true), "an event waited")
+	require.NoError(t, checkEventDelay(t, true))
 }

@@ -33,8 +33,10 @@ const (
 	Maintenance
 	// Query is the first quantum of a query, and the small messages of any request.
 	Query
-	// Bulk is the rest of queries, subscriptions and administration.
+	// Bulk is the rest of queries, and administration.
 	Bulk
+	// Subscription is catch-ups and the events of HTTP subscriptions. Alarms depend on them, so they do not share the processors that shedding leaves to Bulk.
+	Subscription
 	// Parse is the first quantum of each step that decodes a large HTTP write. Queries do not queue with it.
 	Parse
 	// BulkParse is the rest of those steps.
@@ -45,7 +47,7 @@ const (
 )
 
 // costFactors are the inverse weights of the classes.
-var costFactors = [classCount]time.Duration{Write: 1, Flush: 2, Maintenance: 4, Query: 8, Bulk: 16, Parse: 4, BulkParse: 8, Backfill: 8}
+var costFactors = [classCount]time.Duration{Write: 1, Flush: 2, Maintenance: 4, Query: 8, Bulk: 16, Subscription: 16, Parse: 4, BulkParse: 8, Backfill: 8}
 
 // getDemotedClass returns the class in which a task of c continues after its first quantum.
 func (c Class) getDemotedClass() Class {
@@ -100,7 +102,7 @@ type lease struct {
 	granted    chan struct{}
 	grantedAt  time.Time
 	isReleased atomic.Bool
-	// blocksShedClasses is set if the lease has set shedding.isBlocked.
+	// blocksShedClasses is set if the lease has blocked the shedGroup of its class.
 	blocksShedClasses bool
 }
 
@@ -113,6 +115,7 @@ func NewController(scheduler task.Scheduler, processorCount int) *Controller {
 	c.classes[Maintenance].freeSlotCount = c.backgroundSlotCount
 	c.classes[Query].freeSlotCount = slotCount
 	c.classes[Bulk].freeSlotCount = max(slotCount*3/4, 1) // A short query then finds a free slot beside any scans.
+	c.classes[Subscription].freeSlotCount = c.classes[Bulk].freeSlotCount
 	c.classes[Parse].freeSlotCount = c.classes[Query].freeSlotCount
 	c.classes[BulkParse].freeSlotCount = c.classes[Bulk].freeSlotCount
 	c.classes[Backfill].freeSlotCount = 1
@@ -186,8 +189,8 @@ func (c *Controller) grantSlots() {
 		c.freeSlotCount--
 		c.virtualTime = max(c.virtualTime, queue.virtualTime)
 		now := c.scheduler.Now()
-		if next := queue.waiting.Front().Value.(*lease); next.class.isShed() && c.shedding.getProcessors(now) > 0 {
-			next.blocksShedClasses, c.shedding.isBlocked = true, true
+		if next := queue.waiting.Front().Value.(*lease); next.class.getShedGroup() != notShed && c.shedding.getProcessors(now) > 0 {
+			next.blocksShedClasses, c.shedding.isBlocked[next.class.getShedGroup()] = true, true
 		}
 		queue.grantSlot(now)
 	}
@@ -215,7 +218,7 @@ func (q *classQueue) grantSlot(now time.Time) {
 func (c *Controller) selectClass() (selected *classQueue) {
 	for class := Flush; class < classCount; class++ {
 		queue := &c.classes[class]
-		if queue.isReady() && (!class.isShed() || !c.shedding.isBlocked) && (selected == nil || queue.virtualTime < selected.virtualTime) {
+		if queue.isReady() && !c.shedding.isBlocked[class.getShedGroup()] && (selected == nil || queue.virtualTime < selected.virtualTime) {
 			selected = queue
 		}
 	}
@@ -238,7 +241,7 @@ func (c *Controller) releaseSlot(held *lease, extraCost time.Duration) bool {
 	}
 	c.recordWork(cost)
 	if held.blocksShedClasses {
-		c.resumeShedClasses(cost)
+		c.resumeShedClasses(held.class.getShedGroup(), cost)
 	}
 	c.pauseSlot(queue, c.getPause(held.class, cost))
 	c.grantSlots()

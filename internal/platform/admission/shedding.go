@@ -11,6 +11,8 @@ import (
 const (
 	maxShedProcessors = 0.5
 	minShedProcessors = 1.0 / 32
+	// The subscriptions get as many again, and at least minSubscriptionProcessors.
+	minSubscriptionProcessors = 1.0 / 4
 	// That number halves after each sheddingStepInterval in which 1/lateWriteDivisor of the live writes were late.
 	// It doubles after each sheddingRecoveryTime without such an interval.
 	lateWriteDivisor     = 16
@@ -30,11 +32,30 @@ type shedding struct {
 	// processors applied at reducedAt.
 	processors float64
 	reducedAt  time.Time
-	// isBlocked lasts from a grant to a shed class until the end of the pause that follows its work.
-	isBlocked bool
+	// isBlocked lasts from a grant to a class of the group until the end of the pause that follows its work.
+	isBlocked [shedGroupCount]bool
 }
 
-func (c Class) isShed() bool { return c == Bulk || c == BulkParse || c == Backfill }
+// shedGroup is classes that share a number of processors while work is shed.
+type shedGroup int
+
+const (
+	notShed shedGroup = iota
+	shedBulk
+	shedSubscriptions
+	shedGroupCount
+)
+
+func (c Class) getShedGroup() shedGroup {
+	switch c {
+	case Bulk, BulkParse, Backfill:
+		return shedBulk
+	case Subscription:
+		return shedSubscriptions
+	default:
+		return notShed
+	}
+}
 
 // getProcessors returns zero while nothing is shed.
 func (s *shedding) getProcessors(now time.Time) float64 {
@@ -73,16 +94,19 @@ func (c *Controller) RecordLiveWrite(isLate bool) {
 }
 
 // resumeShedClasses follows the release of a lease that has blocked them. It requires the mutex.
-func (c *Controller) resumeShedClasses(cost time.Duration) {
+func (c *Controller) resumeShedClasses(group shedGroup, cost time.Duration) {
 	processors := c.shedding.getProcessors(c.scheduler.Now())
 	if processors == 0 {
-		c.shedding.isBlocked = false
+		c.shedding.isBlocked[group] = false
 		return
+	}
+	if group == shedSubscriptions {
+		processors = max(processors, minSubscriptionProcessors)
 	}
 	c.scheduler.AfterFunc(time.Duration(float64(cost)*(1/processors-1)), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.shedding.isBlocked = false
+		c.shedding.isBlocked[group] = false
 		c.grantSlots()
 	})
 }

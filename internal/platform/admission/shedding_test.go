@@ -2,18 +2,61 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/virtual"
 )
 
+const sheddingDuration = 8 * time.Second
+
+// measureShedding returns the processors that one busy task of each of some classes gets. Until lateEnd, one in latePeriod live writes is late.
+func measureShedding(t *testing.T, latePeriod int, lateEnd time.Duration, areTimersLate bool) (controller *Controller, processors [classCount]float64) {
+	const step = time.Millisecond
+	loop := virtual.NewLoop(1)
+	scheduler := loop.NewProcess("node").GetScheduler()
+	controller = NewController(scheduler, 32)
+	ctx := WithController(context.Background(), controller)
+	for _, class := range []Class{Query, Bulk, BulkParse, Subscription} {
+		scheduler.Go(func() {
+			for {
+				require.NoError(t, RunInClass(ctx, class, func(ctx context.Context) error {
+					if scheduler.Sleep(ctx, step); loop.Now() > sheddingDuration/2 {
+						processors[class] += float64(step) / float64(sheddingDuration/2)
+					}
+					return nil
+				}))
+			}
+		})
+	}
+	scheduler.Go(func() {
+		for index := 0; scheduler.Sleep(ctx, step); index++ {
+			if areTimersLate {
+				controller.recordWakeUpDelay(quantum)
+			}
+			controller.RecordLiveWrite(index%latePeriod == 0 && loop.Now() < lateEnd)
+		}
+	})
+	loop.Schedule(sheddingDuration, loop.Stop)
+	require.NoError(t, loop.Run())
+	return controller, processors
+}
+
+func TestKnownIssueSheddingLimitsALargeSubscription(t *testing.T) {
+	var err error
+	if _, processors := measureShedding(t, 1, sheddingDuration, true); processors[Subscription] < 0.9 {
+		err = fmt.Errorf("a subscription that needs a processor gets %.2f", processors[Subscription])
+	}
+	expectedfailure.RequireFailure(t, err, "a subscription that needs a processor")
+}
+
 func TestShedding(t *testing.T) {
-	const step, duration = time.Millisecond, 8 * time.Second
+	const duration = sheddingDuration
 	for name, test := range map[string]struct {
-		// Until lateEnd, one in latePeriod live writes is late.
 		latePeriod     int
 		lateEnd        time.Duration
 		areTimersLate  bool
@@ -25,36 +68,11 @@ func TestShedding(t *testing.T) {
 		"after the overload":    {1, time.Second, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := virtual.NewLoop(1)
-			scheduler := loop.NewProcess("node").GetScheduler()
-			controller := NewController(scheduler, 32)
-			ctx := WithController(context.Background(), controller)
-			var processors [classCount]float64
-			for _, class := range []Class{Query, Bulk, BulkParse} {
-				scheduler.Go(func() {
-					for {
-						require.NoError(t, RunInClass(ctx, class, func(ctx context.Context) error {
-							if scheduler.Sleep(ctx, step); loop.Now() > duration/2 {
-								processors[class] += float64(step) / float64(duration/2)
-							}
-							return nil
-						}))
-					}
-				})
-			}
-			scheduler.Go(func() {
-				for index := 0; scheduler.Sleep(ctx, step); index++ {
-					if test.areTimersLate {
-						controller.recordWakeUpDelay(quantum)
-					}
-					controller.RecordLiveWrite(index%test.latePeriod == 0 && loop.Now() < test.lateEnd)
-				}
-			})
-			loop.Schedule(duration, loop.Stop)
-			require.NoError(t, loop.Run())
+			controller, processors := measureShedding(t, test.latePeriod, test.lateEnd, test.areTimersLate)
 			require.InDelta(t, 1, processors[Query], 0.05)
 			if require.Equal(t, test.isShedExpected, controller.IsShedding()); test.isShedExpected {
 				require.InDelta(t, minShedProcessors, processors[Bulk]+processors[BulkParse], 0.002)
+				require.InDelta(t, minSubscriptionProcessors, processors[Subscription], 0.02)
 				require.Positive(t, min(processors[Bulk], processors[BulkParse]))
 			} else {
 				require.Greater(t, processors[Bulk], 0.9)

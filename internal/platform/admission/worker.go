@@ -54,6 +54,14 @@ func findWorker(ctx context.Context) *worker {
 	return current
 }
 
+// GetBulkClass returns the class for long work that the task of ctx starts apart from its own job.
+func GetBulkClass(ctx context.Context) Class {
+	if current := findWorker(ctx); current != nil && current.job.class == Subscription {
+		return Subscription
+	}
+	return Bulk
+}
+
 // IsInTask reports whether ctx is that of a Task.
 func IsInTask(ctx context.Context) bool { return findWorker(ctx) != nil }
 

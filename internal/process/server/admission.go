@@ -46,7 +46,11 @@ func admitRequests(controller *admission.Controller, next http.Handler) http.Han
 			if strings.HasPrefix(request.URL.Path, "/phasordb.") {
 				byteCost = admission.CopiedByteCost
 			}
-			response = &chargedResponse{ResponseWriter: response, ctx: ctx, byteCost: byteCost}
+			largeClass := admission.Bulk
+			if request.URL.Path == "/v1/subscribe" || request.URL.Path == pbconnect.SubscriptionServiceSubscribeProcedure {
+				largeClass = admission.Subscription
+			}
+			response = &chargedResponse{ResponseWriter: response, ctx: ctx, byteCost: byteCost, largeClass: largeClass}
 		}
 		next.ServeHTTP(response, request.WithContext(ctx))
 	})
@@ -58,6 +62,8 @@ type chargedResponse struct {
 	ctx           context.Context
 	byteCost      time.Duration
 	unchargedCost time.Duration
+	// largeClass is that of a part which costs more than maxInteractiveCost.
+	largeClass admission.Class
 }
 
 func (r *chargedResponse) addCost(cost time.Duration) {
@@ -67,7 +73,7 @@ func (r *chargedResponse) addCost(cost time.Duration) {
 	}
 	class := admission.Query
 	if cost > maxInteractiveCost {
-		class = admission.Bulk
+		class = r.largeClass
 	}
 	_ = admission.Charge(r.ctx, class, r.unchargedCost) // The error of a request is also written after the end of its context.
 	r.unchargedCost = 0

@@ -72,7 +72,7 @@ func (s *session) prefetchReaders(ctx context.Context, streams []*streamScan, st
 		targets[index] = treeread.Target{State: states[index], ID: stream.id, Interval: interval}
 	}
 	// After an error, each stream reports its own.
-	_ = admission.RunBulk(ctx, 1, func(ctx context.Context, _ int) error {
+	_ = admission.RunInClass(ctx, admission.Subscription, func(ctx context.Context) error {
 		access := treeread.Access{Kind: treeread.AccessPoints, MaxCount: pointCount}
 		return s.Trees.VisitStreams(ctx, targets, access, func(_ context.Context, index int, reader *tree.Reader, exists bool) error {
 			if exists {

@@ -31,6 +31,6 @@ func readSnapshot[Key any](
 	}
 	defer release()
 	return s.Scheduler.ForEach(ctx, len(keys), maxConcurrentReads, func(ctx context.Context, index int) error {
-		return admission.RunInClass(ctx, admission.Bulk, func(ctx context.Context) error { return read(ctx, index, states[index]) })
+		return admission.RunInClass(ctx, admission.Subscription, func(ctx context.Context) error { return read(ctx, index, states[index]) })
 	})
 }

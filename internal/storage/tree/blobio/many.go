@@ -36,10 +36,10 @@ func (s *Source) ReadMany(ctx context.Context, blobs []*Pointer, consume func(in
 	admission.Release(ctx)
 	requests, class := planRequests(blobs, maxSharedGapBytes, maxManyReadBytes), admission.Query
 	if len(blobs) > maxInteractiveBlobs {
-		class = admission.Bulk
+		class = admission.GetBulkClass(ctx)
 	}
 	if len(requests) > DefaultConcurrentReads {
-		class, ctx = admission.Bulk, objectstore.WithNormalPriority(ctx)
+		class, ctx = admission.GetBulkClass(ctx), objectstore.WithNormalPriority(ctx)
 	}
 	group, groupContext := s.Executor.NewGroupWithContext(admission.WithoutTask(ctx))
 	group.SetLimit(maxManyRequests)
