@@ -93,8 +93,8 @@ func (s *Search) findSteadyLevel(index int) float64 {
 }
 
 // selectNominal returns the base of a relative threshold, which is the median of the positive ones of values. It modifies values, which are in time order.
-// If that median is itself an excursion from the level at an end of the interval, the values cannot show which level is normal,
-// so the tag nominal must. That tag is also the base if the median is an excursion from it.
+// If that median is itself an excursion from the level at an end of the interval, or the levels at both ends are excursions from it, the values
+// cannot show which level is normal, so the tag nominal must. That tag is also the base if the median is an excursion from it, or only an end has its level.
 func selectNominal(stream series.Stream, values []float64, threshold series.Threshold) (float64, error) {
 	if len(values) == 0 {
 		return 0, errNoValues
@@ -111,16 +111,28 @@ func selectNominal(stream series.Stream, values []float64, threshold series.Thre
 	if threshold.Below {
 		edge = slices.Max(edges)
 	}
-	isAmbiguous := math.Abs(median/edge-1) > max(math.Abs(threshold.Value-1), minLevelChange) && threshold.Below == (edge > median)
+	differs := func(level, base float64) bool {
+		return math.Abs(level/base-1) > max(math.Abs(threshold.Value-1), minLevelChange)
+	}
+	isExcursion := func(level, base float64) bool { return differs(level, base) && threshold.Below == (level < base) }
+	isAmbiguous := isExcursion(median, edge) || isExcursion(edge, median) && !IsSwitchedOff(edge, median)
+	isMostlyOff := hasMuchHigherLevel(values, edges, median, edgeCount, threshold.Below)
 	tagged, tagError := ParseNominal(stream)
 	limit := tagged * threshold.Value
+	isNormalEdge := func(level float64) bool {
+		return isExcursion(level, median) && !differs(level, tagged) && differs(median, tagged)
+	}
 	switch {
+	case tagError == nil && slices.ContainsFunc(edges, isNormalEdge):
+		return tagged, nil
 	case tagError == nil && (isAmbiguous || threshold.Below && median < limit && limit <= tagged || !threshold.Below && median > limit && limit >= tagged):
 		return tagged, nil
-	case tagError == nil && isNoise && IsSwitchedOff(median, tagged):
+	case tagError == nil && (isNoise || isMostlyOff) && IsSwitchedOff(median, tagged):
 		return tagged, nil
 	case tagError != nil && isNoise:
 		return 0, errNoise
+	case tagError != nil && isMostlyOff:
+		return 0, errSwitchedOff
 	case !isAmbiguous:
 		return median, nil
 	case spansSwitchedOffLevel(values, edges):
@@ -129,6 +141,18 @@ func selectNominal(stream series.Stream, values []float64, threshold series.Thre
 		return 0, invalidf("stream %q has the median level %.6g, and %.6g at an end of the interval, so relative_to=median cannot tell which is normal; "+
 			"set its tag nominal, or select a longer interval, or pass an absolute threshold", stream.Name, median, edge)
 	}
+}
+
+// hasMuchHigherLevel reports whether median can be that of a line without supply. It can sort values. A search for sags
+// would miss those of any level that edgeCount values have. Otherwise a short one within the interval is an event, such as a fault current.
+func hasMuchHigherLevel(values, edges []float64, median float64, edgeCount int, isSagSearch bool) bool {
+	if !IsSwitchedOff(median, slices.Max(values)) {
+		return false
+	}
+	if slices.Sort(values); isSagSearch {
+		return IsSwitchedOff(median, values[len(values)-edgeCount])
+	}
+	return IsSwitchedOff(median, max(slices.Max(edges), values[len(values)*3/4]))
 }
 
 // samplePairs returns up to maxPairCount pairs of consecutive values. Their offsets are pseudorandom, so that a periodic signal does not bias them.
