@@ -161,12 +161,21 @@ func (r Reader) scanResampledRows(ctx context.Context, quantities []*Quantity, i
 			}
 			return true
 		}
-		for rows, err := range splitBatches(r.scanStoredRows(ctx, table, scanned), batchRowCount) {
+		var evaluatedTime int64
+		evaluated := func(yield func(series.Rows, error) bool) {
+			r.scanStoredRows(ctx, table, scanned)(func(rows series.Rows, err error) bool {
+				if len(rows.Times) > 0 {
+					evaluatedTime = rows.Times[len(rows.Times)-1]
+				}
+				return yield(rows, err)
+			})
+		}
+		for rows, err := range splitBatches(evaluated, batchRowCount) {
 			if err == nil {
 				err = s.enqueueRows(ctx, rows)
 			}
-			if err == nil && s.countPendingSamples(len(rows.Times)) > cmp.Or(s.maxPendingCount, maxPendingSamples) {
-				err = r.advanceLaggingQueues(ctx, s, table, series.Interval{Start: rows.Times[len(rows.Times)-1] + 1, End: scanned.End})
+			if err == nil && rows.Times[len(rows.Times)-1] == evaluatedTime && s.countPendingSamples(len(rows.Times)) > cmp.Or(s.maxPendingCount, maxPendingSamples) {
+				err = r.advanceLaggingQueues(ctx, s, table, series.Interval{Start: evaluatedTime + 1, End: scanned.End})
 			}
 			if err != nil {
 				yield(series.Rows{}, err)

@@ -13,6 +13,7 @@ const lookaheadGroupSize = 128
 
 // advanceLaggingQueues reads ahead in the quantities that are in a gap or slow, so that the others need not hold their samples until those continue.
 // That at least halves the time span of the pending rows. unread is the rest of the scan of table.
+// The quantities must not have evaluated any of it.
 func (r Reader) advanceLaggingQueues(ctx context.Context, s *resampler, table *inputTable, unread series.Interval) error {
 	middle := s.findDeterminedEnd()/2 + (max(unread.Start, series.MinTime+s.getRadius())-s.getRadius())/2
 	var lagging []int
@@ -20,8 +21,8 @@ func (r Reader) advanceLaggingQueues(ctx context.Context, s *resampler, table *i
 		if queue.determinedEnd >= middle {
 			continue
 		}
-		if q := table.quantities[index]; q.HasState() { // A second scan would change its count of turns.
-			return series.Errorf(series.CodeTooLarge, "resampling holds over %d samples during a gap of %.64q, which has unwrap(); reduce max_gap=%v",
+		if q := table.quantities[index]; q.HasState() && r.Tolerance > 0 { // The pairing has evaluated its samples up to an unknown time.
+			return series.Errorf(series.CodeTooLarge, "resampling holds over %d samples during a gap of %.64q, which has unwrap(); omit tolerance, or reduce max_gap=%v",
 				maxPendingSamples, q.Stream.Name, time.Duration(s.getMaxDistance()))
 		}
 		lagging = append(lagging, index)
@@ -42,6 +43,7 @@ func (r Reader) advanceQueues(ctx context.Context, s *resampler, table *inputTab
 	for _, index := range indexes {
 		quantities, queues = append(quantities, table.quantities[index]), append(queues, s.queues[index])
 	}
+	defer saveTurnCounts(quantities)()
 	isLagging := func(queue *sampleQueue) bool { return queue.determinedEnd < ahead.Start }
 	group := newInputTable(quantities, ahead)
 	group.isStatus = table.isStatus

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestGapsOfSomeStreamsDoNotLimitAResampledJoin(t *testing.T) {
@@ -45,10 +46,18 @@ func TestGapsOfSomeStreamsDoNotLimitAResampledJoin(t *testing.T) {
 			require.Equal(t, expected, collectColumns(t, reader, interval, quantities...), "method=%d tolerance=%v", resampling.Method, tolerance)
 		}
 	}
-	var lastError error
-	reader := Reader{Source: source, Resampling: &Resampling{Rate: Rate{60, 1e9}, maxPendingCount: 200}}
-	for _, err := range reader.ScanRows(t.Context(), parseQuantities(`"steady"`, `unwrap(deg("stops"))`), series.AllTime) {
-		lastError = err
-	}
-	require.True(t, series.HasCode(lastError, series.CodeTooLarge), "err=%v", lastError)
+	resampling := Resampling{Rate: Rate{60, 1e9}}
+	reader, texts := Reader{Source: source, Resampling: &resampling}, []string{`"steady"`, `unwrap(deg("stops" * 7))`, `unwrap(deg("pauses" * 7))`, `unwrap(deg("slow" * 7))`}
+	expected := collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...)
+	resampling.maxPendingCount = 200
+	require.Equal(t, expected, collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...))
+
+	t.Run("KnownIssueUnwrapWithATolerance", func(t *testing.T) {
+		var lastError error
+		reader.Tolerance = time.Millisecond
+		for _, err := range reader.ScanRows(t.Context(), parseQuantities(texts...), series.AllTime) {
+			lastError = err
+		}
+		expectedfailure.RequireFailure(t, lastError, "which has unwrap()")
+	})
 }

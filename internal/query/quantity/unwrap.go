@@ -37,3 +37,18 @@ func (r Reader) subtractMarginTurns(ctx context.Context, quantities []*Quantity,
 	}
 	return nil
 }
+
+// saveTurnCounts precedes a second scan that continues the first. After restore, the first can continue too.
+func saveTurnCounts(quantities []*Quantity) (restore func()) {
+	saved := map[*unwrapper]unwrapper{}
+	for _, q := range quantities {
+		for _, angles := range q.unwrappers {
+			saved[angles] = *angles
+		}
+	}
+	return func() {
+		for angles, state := range saved {
+			*angles = state
+		}
+	}
+}
