@@ -18,6 +18,8 @@ import (
 const (
 	// MinListedCount is the number of streams from which one listing is cheaper than a lookup of each possible status stream.
 	MinListedCount = 64
+	// From minLargeKeyCount streams of one placement key, a query can have many calls for that key, each of which would list all of its range.
+	minLargeKeyCount = 1024
 	// prefetchTimeout bounds the wait for a range that the query may not need.
 	prefetchTimeout = 100 * time.Millisecond
 )
@@ -212,6 +214,8 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 		if err := assignStatusStreams(ctx, catalog, []*input{above}, refuseDuplicate); err != nil || above.hasStatus() || above.parentStatus.Name != "" {
 			return inputs, err
 		}
+	} else if len(inputs) >= minLargeKeyCount && hasOnePlacementKey(inputs) {
+		return inputs, nil
 	} else {
 		prefix = ""
 		for _, input := range inputs {
@@ -252,6 +256,11 @@ func selectInputsNearStatuses(ctx context.Context, catalog Catalog, inputs []*in
 		}
 	}
 	return selected, nil
+}
+
+func hasOnePlacementKey(inputs []*input) bool {
+	key := inputs[0].stream.Name[:measureKey(inputs[0].stream)]
+	return !slices.ContainsFunc(inputs, func(i *input) bool { return !strings.HasPrefix(i.stream.Name, key) })
 }
 
 // HasStatusStream reports whether the samples of an input of q can be excluded.
