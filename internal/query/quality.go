@@ -37,10 +37,10 @@ func (e *Executor) CheckQuality(ctx context.Context, plan *Plan, check series.Qu
 		return nil, err
 	}
 	interval := plan.Bounds.Interval
-	if now := e.Reader.GetScheduler().Now(); plan.Bounds.OmitsEnd || interval.End > now.UnixNano() && interval.Start < now.UnixNano() {
-		interval.End = max(now.Add(-qualityDelay).UnixNano(), interval.Start)
-	} else if interval.End > now.UnixNano() {
-		return nil, invalidf("start=%d is in the future, where no point is due yet", interval.Start)
+	if now := e.Reader.GetScheduler().Now(); plan.Bounds.OmitsEnd || interval.End > now.UnixNano() {
+		if interval.End = now.Add(-qualityDelay).UnixNano(); interval.Start >= interval.End {
+			return nil, invalidf("start=%d is in the future or in the last %v, where no point is due yet", interval.Start, qualityDelay)
+		}
 	}
 	if plan.Bounds.OmitsStart {
 		interval.Start = max(interval.End, series.MinTime+int64(qualityDuration)) - int64(qualityDuration)

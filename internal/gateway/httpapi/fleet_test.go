@@ -113,6 +113,9 @@ func testQuality(t *testing.T, s *testServer) {
 	start := time.Now().Add(-time.Minute).UnixNano()
 	s.writeStream(t, "healthy/V", `"rate":"0.001"`, fmt.Sprint(start), "1")
 	s.requireStatus(t, fmt.Sprintf("GET /v1/quality?stream=healthy/V&start=%d&end=%d", start+86400e9, start+2*86400e9), "", http.StatusBadRequest)
+	for _, recentStart := range []string{"now", "now%2B1h"} {
+		assert.Contains(t, s.requireStatus(t, "GET /v1/quality?stream=healthy/V&start="+recentStart, "", http.StatusBadRequest), "no point is due")
+	}
 	assert.Contains(t, s.requireStatus(t, fmt.Sprintf("GET /v1/quality?stream=healthy/V&start=%d&end=%d", start, start+86400e9), "", http.StatusOK), `"match_count":0`)
 	reports, _, err := s.client.CheckQuality(t.Context(), listDeviceIDs("plain/%c/V"), series.Interval{Start: 1, End: 7}, series.QualityCheck{})
 	require.NoError(t, err)
