@@ -62,6 +62,7 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("MissingWordsAmongOthers", f.testMissingWordsAmongOthers)
 	t.Run("MissingWordsOfASparserStream", f.testMissingWordsOfASparserStream)
 	t.Run("ShiftedWordsInTheBuffer", f.testShiftedWordsInTheBuffer)
+	t.Run("PartlyDeletedWordsOfAKeptWindow", f.testPartlyDeletedWordsOfAKeptWindow)
 	t.Run("KeptStatisticsReportConflicts", f.testKeptStatisticsReportConflicts)
 	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
 }
@@ -231,6 +232,20 @@ func (f *expiryFixture) testShiftedWordsInTheBuffer(t *testing.T) {
 	f.writeRegularZeros(t, series.Named("shifted/status"), f.hour.Start, 10_000)
 	f.writeRegularZeros(t, voltage, f.hour.Start+1, 10_000)
 	require.Contains(t, f.fetchWindowWarnings(t, voltage), "has no status words")
+}
+
+func (f *expiryFixture) testPartlyDeletedWordsOfAKeptWindow(t *testing.T) {
+	status, voltage := series.Named("partly/status"), series.Named("partly/V")
+	f.writeSamples(t, status, 0x8000, 0, 0x8000)
+	f.writeSamples(t, voltage, 7200, 7200, 0)
+	f.setRule(t, newSummarizingRule("partly/"))
+	f.waitForExpiry(t, voltage)
+	ack, err := f.writer.DeleteInterval(t.Context(), status, series.Interval{Start: f.hour.Start, End: f.hour.Start + 1})
+	require.NoError(t, err)
+	require.NoError(t, ack.Wait(t.Context()))
+	code, _, body := f.get("windows?width=1h&stream=%s&start=%d&end=%d", voltage.Name, f.hour.Start, f.hour.End)
+	require.Equal(t, 400, code, body)
+	require.Contains(t, body, "status words have changed")
 }
 
 func (f *expiryFixture) testDeletionWithinAKeptWindow(t *testing.T) {

@@ -31,6 +31,7 @@ type Source interface {
 	DigestTimes(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]summary.WindowDigest, error)
 	DescribeStatistics(context.Context, []series.StreamID) ([]rollup.Extent, error)
 	ScanRollups(context.Context, series.StreamID, series.Interval) iter.Seq2[series.Part[[]rollup.Rollup], error]
+	FindExpiredEnd(_ context.Context, _ series.StreamID, start int64) (int64, error)
 	FindNearestTimes(context.Context, []series.StreamID, int64, series.Direction) ([]*series.Point, error)
 	Ends(context.Context, []series.StreamID) ([]int64, error)
 	Extent(context.Context, []series.StreamID) (_ series.Interval, hasPoints bool, _ error)

@@ -112,8 +112,14 @@ func (r Reader) checkWords(ctx context.Context, stored *Quantity, rollups []roll
 			}
 		}
 	})
+	expiredEnd := series.MinTime
 	for index := 0; index < len(rollups) && err == nil; index++ {
-		agreement := rollups[index].CompareWords(counts[index].all, counts[index].flagged, digests[index])
+		agreement, first := rollups[index].CompareWords(counts[index].all, counts[index].flagged, digests[index]), rollups[index].First
+		if agreement == rollup.WordsAreMissing && first >= expiredEnd {
+			if expiredEnd, err = r.Source.FindExpiredEnd(ctx, statusID, first); err == nil && first >= expiredEnd {
+				agreement = rollup.WordsDiffer
+			}
+		}
 		if agreement == rollup.WordsMayDiffer && r.ObserveUncertainFlags != nil {
 			r.ObserveUncertainFlags(stored.inputs[0].status.Name)
 		} else if agreement == rollup.WordsDiffer {

@@ -22,6 +22,16 @@ func (r Reader) ProbeExpiry(ctx context.Context, ids []series.StreamID, start in
 	return err
 }
 
+// FindExpiredEnd returns the time before which the points of a stream have expired, or start if none from start on has.
+func (r Reader) FindExpiredEnd(ctx context.Context, id series.StreamID, start int64) (int64, error) {
+	r.UsesStatistics = false
+	pages, err := r.FetchFirstPages(ctx, newDescribeQuery(pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS), []series.StreamID{id}, series.Interval{Start: start, End: start + 1}, 0)
+	if err != nil || pages[0].ExpiredBefore == nil {
+		return start, err
+	}
+	return *pages[0].ExpiredBefore, nil
+}
+
 // DescribeStatistics returns the extent of the rollups that the windows of each of ids use. Without UsesStatistics, they use none.
 func (r Reader) DescribeStatistics(ctx context.Context, ids []series.StreamID) ([]rollup.Extent, error) {
 	extents := make([]rollup.Extent, len(ids))

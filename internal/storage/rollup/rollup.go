@@ -89,6 +89,8 @@ const (
 	// WordsMayDiffer means that some flags are either newer than a rollup without FlagDigest, or at times without a sample.
 	WordsMayDiffer
 	WordsDiffer
+	// WordsAreMissing means that flagged words have since expired under another rule, or were deleted.
+	WordsAreMissing
 )
 
 // CompareWords takes the wordCount status words in the span of r, of which flaggedCount with digest are flagged.
@@ -97,8 +99,8 @@ func (r *Rollup) CompareWords(wordCount, flaggedCount uint64, digest FlagDigest)
 	switch {
 	case digest == r.FlagDigest, !r.HasStatus && flaggedCount == 0:
 		return WordsAgree
-	case flaggedCount < excludedCount && wordCount < r.Count: // The flagged words can have expired under another rule.
-		return WordsAgree
+	case flaggedCount < excludedCount && wordCount < r.Count:
+		return WordsAreMissing
 	case r.FlagDigest != 0, !r.HasStatus, flaggedCount < excludedCount:
 		return WordsDiffer
 	case flaggedCount > excludedCount+wordCount-min(r.Count, wordCount):
