@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestLargeReplyIsStreamedAndHasItsLateWarningsInTrailers(t *testing.T) {
@@ -49,6 +52,23 @@ func TestLargeReplyIsStreamedAndHasItsLateWarningsInTrailers(t *testing.T) {
 	defer browserResponse.Body.Close()
 	require.Contains(t, browserResponse.Header.Get("Phasordb-Warning"), "omits 7 times", "a browser discards trailers")
 	require.Equal(t, size, browserResponse.ContentLength)
+
+	fetchHeaderWarning := func(header http.Header) string {
+		request.Header = header
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.Header.Get("Phasordb-Warning")
+	}
+	require.Contains(t, fetchHeaderWarning(http.Header{"X-Forwarded-For": {"192.0.2.1"}}), "omits 7 times", "a proxy can discard trailers")
+	require.Contains(t, fetchHeaderWarning(http.Header{"X-Forwarded-For": {"192.0.2.1"}, "Te": {"trailers"}}), "trailers", "this proxy passes them on")
+	t.Run("KnownIssueProxyWithoutHeaders", func(t *testing.T) {
+		var err error
+		if warning := fetchHeaderWarning(http.Header{}); !strings.Contains(warning, "omits 7 times") {
+			err = errors.New(warning)
+		}
+		expectedfailure.RequireFailure(t, err, "its trailers have all warnings")
+	})
 }
 
 func TestHeadersHaveAWarningOfEachCode(t *testing.T) {

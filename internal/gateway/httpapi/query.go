@@ -39,12 +39,14 @@ const (
 	// An incomplete reply waits for its warnings until its scan has run for maxWarningDelay, or until it has maxDelayedBytes.
 	maxWarningDelay = 10 * time.Second
 	maxDelayedBytes = 16 << 20
-	// A browser discards trailers, so its reply waits for any time, and up to maxBrowserDelayedBytes.
+	// A browser discards trailers, as can a proxy, so its reply waits for any time, and up to maxBrowserDelayedBytes.
 	maxBrowserDelayedBytes = 1 << 30
 	// pendingWarningsMessage tells a client that ignores trailers that the result can omit more than the header reports.
 	pendingWarningsMessage = "the reply started before it was known whether it omits points, means or streams; " +
 		"its trailers have all warnings, as has the header of a smaller query"
 )
+
+var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"}
 
 var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, replyBufferBytes) }}
 
@@ -64,7 +66,7 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 			return err
 		}
 
-		body := &replyBody{response: response, format: format, lease: memory.Required, isForBrowser: isBrowserRequest(request)}
+		body := &replyBody{response: response, format: format, lease: memory.Required, mayLoseTrailers: mayLoseTrailers(request)}
 		defer body.spool.Release()
 		if !request.ProtoAtLeast(1, 1) {
 			body.holdReply() // HTTP/1.0 has no chunks, so only a length shows that a reply is incomplete.
@@ -88,9 +90,11 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 	}
 }
 
-// isBrowserRequest uses the product token that all browsers send. They send Sec-Fetch-Mode only to secure origins.
-func isBrowserRequest(request *http.Request) bool {
-	return strings.HasPrefix(request.UserAgent(), "Mozilla/")
+// mayLoseTrailers reports whether request is from a browser, or has passed a proxy that does not declare that it forwards trailers.
+// All browsers send that product token. They send Sec-Fetch-Mode only to secure origins.
+func mayLoseTrailers(request *http.Request) bool {
+	isProxied := slices.ContainsFunc(proxyHeaders, func(name string) bool { return request.Header.Get(name) != "" })
+	return strings.HasPrefix(request.UserAgent(), "Mozilla/") || isProxied && !strings.Contains(strings.ToLower(request.Header.Get("TE")), "trailers")
 }
 
 func interruptConnection(response http.ResponseWriter) {
@@ -142,12 +146,12 @@ func findAcceptedFormat(accept string) string {
 
 // replyBody sends the header of a successful reply with its first bytes.
 type replyBody struct {
-	response     http.ResponseWriter
-	format       table.Format
-	lease        *budget.Lease
-	isForBrowser bool
-	isStarted    bool
-	warningCount int
+	response        http.ResponseWriter
+	format          table.Format
+	lease           *budget.Lease
+	mayLoseTrailers bool
+	isStarted       bool
+	warningCount    int
 	// isHeld says that the bytes enter spool, and that the header can still change.
 	isHeld bool
 	spool  table.SpoolWriter
@@ -221,7 +225,7 @@ func (b *replyBody) listMessages() (messages []string) {
 
 // hasReachedHoldLimit reports whether a reply that is held only for its warnings must start.
 func (b *replyBody) hasReachedHoldLimit() bool {
-	if b.isForBrowser {
+	if b.mayLoseTrailers {
 		return b.spool.Size() >= maxBrowserDelayedBytes
 	}
 	return b.spool.Size() >= maxDelayedBytes || time.Now().After(b.holdDeadline)

@@ -250,7 +250,7 @@ class Transport:
         return reply
 
     def _open(self, method: str, url: str, body: bytes | None, headers: Mapping[str, str]) -> http.client.HTTPResponse:
-        request = urllib.request.Request(url, body, {**self._headers, **headers}, method=method)
+        request = urllib.request.Request(url, body, {"TE": "trailers", **self._headers, **headers}, method=method)
         try:
             reply = self._open_while_responsive(request)
         except OSError as error:
