@@ -185,8 +185,8 @@ func (s *Spool) removeReleasedFiles() (result error) {
 // Close makes all unreleased frames durable, or returns an error. No other call may run concurrently or follow.
 func (s *Spool) Close(now time.Time) error {
 	s.CloseSegment()
-	// A failure loses nothing unless frames stay in memory.
-	err := errors.Join(s.removeReleasedFiles(), s.WriteFiles(now), s.SyncFiles(now.Add(s.options.SyncDelay)))
+	// A failure loses nothing unless frames stay in memory. The marker does not advance, because reception has ended before the call.
+	err := errors.Join(s.removeReleasedFiles(), s.WriteFiles(cmp.Or(s.heldSince, now)), s.SyncFiles(now.Add(s.options.SyncDelay)))
 	heldError := s.syncHeldFiles()
 	if heldError != nil || s.usage.MemoryBytes > 0 || s.archive.isDirty() || len(s.unsynced) > 0 && s.usage.SyncedBytes > 0 {
 		s.marker.close()

@@ -191,6 +191,22 @@ func TestMarkerStaysAtTheFirstUnwrittenFrame(t *testing.T) {
 	}
 }
 
+func TestFailedCloseKeepsTheTimeAtWhichReceptionEnded(t *testing.T) {
+	disk := memfs.New()
+	s := openSpool(t, disk, 1<<20, 1<<20)
+	s.Append(buildBatches(0, 1), testStart)
+	require.NoError(t, s.WriteFiles(testStart))
+	s.unsynced, s.usage.SyncedBytes, s.options.Directory = []string{"unsynced"}, 1, unopenableFS{s.options.Directory}
+	require.Error(t, s.Close(testStart.Add(5*time.Second)))
+	actual, _ := openSpool(t, disk.Clone(), 1, 1).GetUncleanStop()
+	require.Equal(t, string(textformat.AppendTime(nil, testStart.UnixNano())), actual)
+}
+
+// unopenableFS fails the sync of a recovered file.
+type unopenableFS struct{ vfs.FS }
+
+func (unopenableFS) Open(string) (vfs.File, error) { return nil, errors.New("input/output error") }
+
 func TestCorruptFileIsReportedAndKept(t *testing.T) {
 	original := memfs.New()
 	s := openSpool(t, original, 1<<20, 1<<20)
