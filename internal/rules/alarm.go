@@ -18,8 +18,8 @@ const maxGap = 10 * time.Second
 type alarmState struct {
 	// SampleTime is that of the last sample that counted. A change of an earlier one needs a revision.
 	SampleTime int64 `json:"sample_time"`
-	// FlaggedTime is that of the latest flagged status word.
-	FlaggedTime int64 `json:"flagged_time,omitempty"`
+	// flaggedTime is that of the latest flagged status word of a revision. A live job reads the words since SampleTime instead.
+	flaggedTime int64
 	// ViolationStart is the start of the uninterrupted violation that includes SampleTime, or 0.
 	ViolationStart int64 `json:"violation_start,omitempty"`
 	IsRaised       bool  `json:"is_raised,omitempty"`
@@ -65,7 +65,7 @@ func (s alarmState) applyCondition(alarm *instance) alarmState {
 
 // restartAfter returns a state for which only the samples after sampleTime count. Its history is empty.
 func (s alarmState) restartAfter(sampleTime int64) alarmState {
-	s.SampleTime, s.ConditionStart, s.HistoryStart, s.FlaggedTime, s.ViolationStart = sampleTime, sampleTime+1, sampleTime+1, 0, 0
+	s.SampleTime, s.ConditionStart, s.HistoryStart, s.ViolationStart = sampleTime, sampleTime+1, sampleTime+1, 0
 	return s
 }
 
@@ -77,11 +77,17 @@ func (r *Rule) getViolationSpan() time.Duration {
 	return r.delay + max(maxGap, r.delay)
 }
 
+// needsEarlierFlags reports whether the result of samples, which a job has read from start on, depends on the flags between SampleTime and start.
+func (s alarmState) needsEarlierFlags(rule *Rule, samples series.Points, start int64) bool {
+	return rule.delay > 0 && !s.IsRaised && s.ViolationStart != 0 && start > s.SampleTime+1 &&
+		len(samples.Times) > 0 && rule.isViolation(samples.Values[0]) && samples.Times[0]-s.SampleTime <= int64(max(maxGap, rule.delay))
+}
+
 // applySamples returns the next state. samples are the confirmed ones after SampleTime, and flaggedTimes the times of flagged words, both in order.
 func (s alarmState) applySamples(rule *Rule, samples series.Points, flaggedTimes []int64) (_ alarmState, transitions []transition) {
 	for index, sampleTime := range samples.Times {
 		flaggedCount, _ := slices.BinarySearch(flaggedTimes, sampleTime)
-		followsFlag := flaggedCount > 0 && flaggedTimes[flaggedCount-1] > s.SampleTime || s.FlaggedTime > s.SampleTime && s.FlaggedTime < sampleTime
+		followsFlag := flaggedCount > 0 && flaggedTimes[flaggedCount-1] > s.SampleTime || s.flaggedTime > s.SampleTime && s.flaggedTime < sampleTime
 		value := samples.Values[index]
 		if !rule.isViolation(value) {
 			s.ViolationStart = 0
@@ -95,7 +101,7 @@ func (s alarmState) applySamples(rule *Rule, samples series.Points, flaggedTimes
 		}
 	}
 	if len(flaggedTimes) > 0 {
-		s.FlaggedTime = flaggedTimes[len(flaggedTimes)-1]
+		s.flaggedTime = flaggedTimes[len(flaggedTimes)-1]
 	}
 	return s, transitions
 }

@@ -37,6 +37,8 @@ type alarmProgress struct {
 	// liveJob is empty unless a live job is running, or the last one of a revision.
 	liveJob  series.Interval
 	revision *revision
+	// needsEarlierFlags makes the next live job start at the last sample.
+	needsEarlierFlags bool
 	// conflicts covers the known conflicts of the inputs after the last sample. The tails lack their other versions.
 	conflicts intervalSet
 	// hasIgnoredChange is set when a change is too old for a revision.
@@ -146,10 +148,15 @@ func (p *alarmProgress) selectUnflaggedSamples(current *job, samples series.Poin
 	return samples
 }
 
-// applyLiveSamples returns the events of samples.
-func (p *alarmProgress) applyLiveSamples(samples series.Points, flaggedTimes []int64, now time.Time) (events []event) {
+// applyLiveSamples returns the events of samples, unless the job must be repeated with an earlier start.
+func (p *alarmProgress) applyLiveSamples(ended *job, samples series.Points, flaggedTimes []int64, now time.Time) (events []event) {
+	if p.needsEarlierFlags = p.state.needsEarlierFlags(p.alarm.rule, samples, ended.interval.Start); p.needsEarlierFlags {
+		p.changed.add(p.liveJob)
+		return nil
+	}
 	var transitions []transition
 	p.state, transitions = p.state.applySamples(p.alarm.rule, samples, flaggedTimes)
+	p.state.flaggedTime = 0
 	for _, added := range transitions {
 		added = p.state.assignGeneration(added)
 		p.history, events = append(p.history, added), append(events, newEvent(p.alarm, added))

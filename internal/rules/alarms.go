@@ -205,6 +205,9 @@ func (r *alarmRunner) takeJobs() (liveJobs, revisionJobs []job) {
 			}
 		}
 		if interval, exists := progress.takeInterval(now); exists {
+			if progress.needsEarlierFlags {
+				interval.Start = progress.state.SampleTime + 1
+			}
 			taken := r.feed.newJob(index, interval)
 			if progress.conflicts.remove(series.Interval{Start: series.MinTime, End: interval.Start}); len(progress.conflicts) > 0 && progress.conflicts[0].Start < interval.End {
 				taken.points, taken.needsVersions = nil, true
@@ -264,7 +267,7 @@ func (r *alarmRunner) evaluateJob(ctx context.Context, current *job) (hasEvents 
 	samples = current.instance.rule.mergeWorstSamples(progress.selectUnflaggedSamples(current, samples, now), otherSamples)
 	switch current.revision {
 	case nil:
-		events = progress.applyLiveSamples(samples, flaggedTimes, now)
+		events = progress.applyLiveSamples(current, samples, flaggedTimes, now)
 	case progress.revision:
 		events = progress.applyRevisedSamples(current, samples, flaggedTimes, now)
 	}

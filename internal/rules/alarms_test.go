@@ -340,6 +340,34 @@ func TestKnownIssueOldBacklogDuringADowntime(t *testing.T) {
 	})
 }
 
+// Two violations of 1 s are 5 s apart. A flag follows the first, and then a late write or the deletion of that flag.
+func TestFlagBeforeASilenceRestartsTheDelayUnlessItIsDeleted(t *testing.T) {
+	for _, deletesFlag := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startModelCluster(t, 1, newModelRule(5*time.Second))
+			writeViolation := func() {
+				for range 10 {
+					c.writeFrame(time.Now().UnixNano()+1, 6, 0)
+					c.runTick()
+				}
+			}
+			writeViolation()
+			flagTime := time.Now().UnixNano()
+			c.writeFrame(flagTime, 0, flaggedWord)
+			if c.runTick(); deletesFlag {
+				c.deleteInterval(2, series.Interval{Start: flagTime, End: flagTime + 1})
+			} else {
+				c.writeFrame(flagTime-int64(150*time.Millisecond), 6, 0)
+			}
+			c.runFor(5 * time.Second)
+			writeViolation()
+			c.runFor(5 * correctionDelay)
+			c.requireModelChanges()
+			require.Equal(t, deletesFlag, len(c.listEvents()) > 0)
+		})
+	}
+}
+
 func TestCorrectedFlagCountsOnlyAfterADelayThatSurvivesARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startModelCluster(t, 1, newModelRule(0))

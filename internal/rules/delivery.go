@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -26,7 +27,9 @@ const (
 	storeQueuePrefix   = "store/"
 	webhookQueuePrefix = "webhook/"
 	// A queue with refusedSuffix has the events of a rule whose streams the cluster refuses, so that they delay no others.
-	refusedSuffix      = "/refused"
+	refusedSuffix = "/refused"
+	// One with withdrawalSuffix has the withdrawals, and the later events of their streams. A deletion can wait for a whole outage of the object store.
+	withdrawalSuffix   = "/withdrawn"
 	maxDeliveredEvents = 1000
 	webhookTimeout     = 10 * time.Second
 	minRetryDelay      = 100 * time.Millisecond
@@ -43,6 +46,8 @@ type outbox struct {
 	deliver       func(context.Context, []event) (refused []event, _ error)
 	hasEvents     task.Signal
 	refusedOutbox *outbox
+	// withdrawalOutbox is nil, except in the first outbox of the streams of a rule.
+	withdrawalOutbox *outbox
 }
 
 // openOutboxes returns those of the rules, which it adds to byRule, and those of former rules that still have events.
@@ -69,7 +74,10 @@ func (e *Engine) openOutboxes(ctx context.Context, byRule map[*Rule][]*outbox) (
 			writer := e.connection.NewWriter(client.WriterOptions{}) // A refusal fails the other pending writes of its Writer.
 			context.AfterFunc(ctx, writer.Close)
 			opened.deliver = func(ctx context.Context, events []event) ([]event, error) { return e.storeEvents(ctx, writer, events) }
-			opened.refusedOutbox = openOutbox(strings.TrimSuffix(queue, refusedSuffix) + refusedSuffix)
+			firstQueue := strings.TrimSuffix(strings.TrimSuffix(queue, refusedSuffix), withdrawalSuffix)
+			if opened.refusedOutbox = openOutbox(firstQueue + refusedSuffix); queue == firstQueue {
+				opened.withdrawalOutbox = openOutbox(queue + withdrawalSuffix)
+			}
 		}
 		return opened
 	}
@@ -107,7 +115,11 @@ func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.L
 			task.System.Wait(ctx, o.hasEvents)
 			continue
 		}
-		refused, err := o.deliver(ctx, events)
+		direct, diverted, err := o.separateDiverted(state, events)
+		if err != nil {
+			return err
+		}
+		refused, err := o.deliver(ctx, direct)
 		if err != nil {
 			if task.System.Sleep(ctx, delay) {
 				failureLog.Do(func() {
@@ -117,11 +129,8 @@ func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.L
 			delay, limit = min(2*delay, maxRetryDelay), max(1, len(events)/2)
 			continue
 		}
-		if len(refused) > 0 {
-			if err := state.save(nil, map[string][]event{o.refusedOutbox.queue: refused}); err != nil {
-				return err
-			}
-			o.refusedOutbox.hasEvents.Notify()
+		if err := cmp.Or(o.refusedOutbox.addEvents(state, refused), o.withdrawalOutbox.addEvents(state, diverted)); err != nil {
+			return err
 		}
 		if err := state.removeEvents(o.queue, len(events)); err != nil {
 			return err
@@ -131,6 +140,35 @@ func (o *outbox) deliverEvents(ctx context.Context, state *State, logger *slog.L
 		}
 	}
 	return nil
+}
+
+// addEvents accepts a nil outbox if events is empty.
+func (o *outbox) addEvents(state *State, events []event) error {
+	if len(events) == 0 {
+		return nil
+	}
+	defer o.hasEvents.Notify()
+	return state.save(nil, map[string][]event{o.queue: events})
+}
+
+// separateDiverted finds the events for withdrawalOutbox. Those of one stream keep their order.
+func (o *outbox) separateDiverted(state *State, events []event) (direct, diverted []event, _ error) {
+	if o.withdrawalOutbox == nil {
+		return events, nil, nil
+	}
+	waiting, err := state.peekEvents(o.withdrawalOutbox.queue, math.MaxInt)
+	isDiverted := map[string]bool{}
+	for _, earlier := range waiting {
+		isDiverted[earlier.Stream] = true
+	}
+	for _, next := range events {
+		if isDiverted[next.Stream] = isDiverted[next.Stream] || next.ActualState != ""; isDiverted[next.Stream] {
+			diverted = append(diverted, next)
+		} else {
+			direct = append(direct, next)
+		}
+	}
+	return direct, diverted, err
 }
 
 // storeEvents repeats a refused write for each stream alone.

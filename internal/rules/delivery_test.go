@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -77,4 +78,24 @@ func TestRefusedEventsMoveToTheirOwnQueue(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, refused, 1)
 	require.Equal(t, "a", refused[0].ID)
+}
+
+// The deletion of a withdrawn point waits for the object store.
+func TestWithdrawalDelaysOnlyTheLaterEventsOfItsStream(t *testing.T) {
+	var storedIDs []string
+	store := func(_ context.Context, events []event) ([]event, error) {
+		for _, stored := range events {
+			storedIDs = append(storedIDs, stored.ID)
+		}
+		return nil, nil
+	}
+	events := slices.Repeat([]event{{ID: "other", Stream: "b"}}, maxDeliveredEvents+2)
+	events[0], events[maxDeliveredEvents] = event{ID: "withdrawn", Stream: "a", ActualState: clearedState}, event{ID: "later", Stream: "a"}
+	withdrawalOutbox := &outbox{queue: "store/rule" + withdrawalSuffix, hasEvents: task.NewSignal()}
+	state := deliverQueue(t, &outbox{queue: "store/rule", deliver: store, hasEvents: task.NewSignal(), withdrawalOutbox: withdrawalOutbox}, events)
+	require.Equal(t, slices.Repeat([]string{"other"}, maxDeliveredEvents), storedIDs)
+	diverted, err := state.peekEvents(withdrawalOutbox.queue, 3)
+	require.NoError(t, err)
+	require.Len(t, diverted, 2)
+	require.Equal(t, "later", diverted[1].ID)
 }

@@ -122,7 +122,7 @@ func (r *derivedRunner) restoreProgress(ctx context.Context, saved derivedCheckp
 	for offset, kept := range extents {
 		r.progress[r.feed.tails[outputIDs[offset]].writer].backlog.add(kept.Span)
 	}
-	points, err := r.connection.NewExecutor().Reader.Nearest(ctx, ids, series.MinTime, series.Forward)
+	points, err := r.connection.NewExecutor().Reader.FindNearestTimes(ctx, ids, series.MinTime, series.Forward)
 	if err != nil {
 		return err
 	}

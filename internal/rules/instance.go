@@ -37,7 +37,7 @@ type instance struct {
 	readIDs []series.StreamID
 	// absentStatusIDs has the usual status stream of each input of an alarm, if it does not exist yet.
 	absentStatusIDs []series.StreamID
-	// tagUpdate, unless nil, corrects the tags by which readers convert the stored output to primary values. A write changes no tag.
+	// tagUpdate, unless nil, corrects the tags of the stored output. A write changes no tag.
 	tagUpdate map[string]string
 	// fingerprint changes with the rule's expression, tolerance and start, and with the streams and their relevant tags.
 	fingerprint uint64

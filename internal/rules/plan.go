@@ -40,7 +40,7 @@ type plan struct {
 
 func (p *plan) isEquivalent(other *plan) bool {
 	return slices.EqualFunc(p.instances, other.instances, func(first, second *instance) bool {
-		return first.output.ID == second.output.ID && first.fingerprint == second.fingerprint
+		return first.output.ID == second.output.ID && first.fingerprint == second.fingerprint && maps.Equal(first.output.Tags, second.output.Tags)
 	})
 }
 
@@ -209,6 +209,7 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 	}
 	tags := maps.Clone(planned.quantity.Stream.Tags)
 	delete(tags, keptBeforeTag)
+	delete(tags, copiedTag)
 	if tags[inputsTag] = formatInputIDs(planned.inputIDs); planned.rule.isAlarm() {
 		delete(tags, inputsTag)
 		maps.DeleteFunc(tags, func(key, _ string) bool { return slices.Contains(relevantTags, key) || key == "rate" })
@@ -218,7 +219,9 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 		tags[unitTag] = tags["unit"]
 	}
 	tags[selection.RuleTag], tags["status_stream"] = planned.rule.Name, statusname.None
-	planned.output.Tags = tags
+	if planned.output.Tags = tags; !planned.rule.isAlarm() {
+		recordCopiedTags(tags)
+	}
 	switch stored := p.catalog.streams[planned.output.ID]; {
 	case stored == nil:
 		p.catalog.streams[planned.output.ID] = &planned.output
@@ -227,8 +230,8 @@ func (p *planner) compileExpression(ctx context.Context, planned *instance) (err
 	case stored.Tags["unit"] != tags["unit"] && (tags["unit"] != "" || stored.Tags["unit"] == stored.Tags[unitTag]) || (stored.Tags["kind"] == "alarm") != (tags["kind"] == "alarm"):
 		return series.Errorf(series.CodeInvalid, "the stream has unit=%q and kind=%q, and the result has %q and %q; correct its tags, or delete it",
 			stored.Tags["unit"], stored.Tags["kind"], tags["unit"], tags["kind"])
-	case !planned.rule.isAlarm() && (stored.Tags["side"] != tags["side"] || stored.Tags["ratio"] != tags["ratio"] || stored.Tags[unitTag] != tags[unitTag]):
-		planned.tagUpdate = map[string]string{"side": tags["side"], "ratio": tags["ratio"], unitTag: tags[unitTag]}
+	case !planned.rule.isAlarm():
+		planned.tagUpdate = planTagUpdate(stored.Tags, tags)
 		maps.Copy(stored.Tags, planned.tagUpdate)
 		maps.DeleteFunc(stored.Tags, func(_, value string) bool { return value == "" })
 	}

@@ -122,7 +122,7 @@ func (p *alarmProgress) finishRevision(now time.Time) (events []event) {
 	}
 	if current.next > p.state.SampleTime {
 		p.state.SampleTime, p.state.ViolationStart, p.state.IsRaised = current.state.SampleTime, current.state.ViolationStart, current.state.IsRaised
-		if p.state.FlaggedTime = current.state.FlaggedTime; len(p.history) > 0 { // An earlier sample can have been deleted too.
+		if len(p.history) > 0 { // An earlier sample can have been deleted too.
 			p.state.SampleTime = max(p.state.SampleTime, p.history[len(p.history)-1].Time)
 		}
 	}

@@ -14,8 +14,8 @@ import (
 // runVersion is the frames of a run that is not preferred, as after a backward step of a device's clock.
 // They are measurements too, so the sample of an alarm at one time is the worst of all its versions.
 type runVersion struct {
-	// intervals has the conflicts of the run, in the order of their starts. They can overlap.
-	intervals []series.Interval
+	// times has those at which the run differs from the preferred points, in order.
+	times []int64
 	// points replaces job.points.
 	points []series.Points
 }
@@ -57,7 +57,7 @@ func readVersions(ctx context.Context, connection *client.Client, jobs []job) er
 func (j *job) readRuns(ctx context.Context, connection *client.Client, conflicts []series.Conflict) error {
 	intervalsByRun := map[series.RunID][]series.Interval{}
 	for _, conflict := range conflicts {
-		if affected := intersectIntervals(j.instance.addMargins(conflict.Interval), j.interval); affected.Start < affected.End {
+		if affected := intersectIntervals(conflict.Interval, j.instance.addMargins(j.interval)); affected.Start < affected.End {
 			for _, run := range listUndecidedRuns(conflict) {
 				intervalsByRun[run] = append(intervalsByRun[run], affected)
 			}
@@ -71,38 +71,99 @@ func (j *job) readRuns(ctx context.Context, connection *client.Client, conflicts
 	if err != nil {
 		return err
 	}
+	var frames []runFrames
 	for _, run := range slices.SortedFunc(maps.Keys(intervalsByRun), series.RunID.Compare) {
-		intervals := intervalsByRun[run]
-		slices.SortFunc(intervals, func(first, second series.Interval) int { return cmp.Compare(first.Start, second.Start) })
 		points, err := connection.WithRun(run).RawMany(ctx, ids, j.instance.addMargins(j.interval))
 		if err != nil {
 			return err
 		}
-		j.addVersion(intervals, points, ordinary)
+		frames = append(frames, j.selectDifferingFrames(run, intervalsByRun[run], points, ordinary))
+	}
+	for _, anchor := range frames {
+		j.addVersion(anchor, frames)
 	}
 	return nil
 }
 
-// addVersion takes the points of a run, and those of ordinary writes, which have replaced all versions. The streams of other devices keep their preferred points.
-// A stream that shares its status stream with one of the run is of the same device, so a frame that has arrived in part is not completed by another.
-func (j *job) addVersion(intervals []series.Interval, points, ordinary []series.Points) {
-	statusIDs, hasRun := map[series.StreamID]series.StreamID{}, map[series.StreamID]bool{}
-	for _, source := range append([]*instance{j.instance}, j.instance.upstream...) {
+// runFrames is the frames of a run that differ from the preferred ones. A redundant collector's copy has none.
+type runFrames struct {
+	run series.RunID
+	// times has for each of readIDs the times of those frames of its device, and points the values that it has there.
+	times  [][]int64
+	points []series.Points
+	// hasDevice says for each of readIDs whether the run has any point of its device.
+	hasDevice []bool
+}
+
+// listDeviceIDs returns an ID for each of readIDs, which is the same for streams that share a status stream.
+func (i *instance) listDeviceIDs() (deviceIDs []series.StreamID) {
+	statusIDs := map[series.StreamID]series.StreamID{}
+	for _, source := range append([]*instance{i}, i.upstream...) {
 		source.quantity.AddStatusIDs(statusIDs)
 	}
-	getDeviceID := func(id series.StreamID) series.StreamID {
-		if statusID, exists := statusIDs[id]; exists {
-			return statusID
+	for _, id := range i.readIDs {
+		deviceIDs = append(deviceIDs, cmp.Or(statusIDs[id], id))
+	}
+	return deviceIDs
+}
+
+// selectDifferingFrames takes the conflicts and the points of run, and the points of ordinary writes, which have replaced all versions.
+// A frame that has arrived in part is not completed by another run.
+func (j *job) selectDifferingFrames(run series.RunID, conflicts []series.Interval, points, ordinary []series.Points) runFrames {
+	deviceIDs, timesByDevice := j.instance.listDeviceIDs(), map[series.StreamID][]int64{}
+	hasDevice := map[series.StreamID]bool{}
+	for index, deviceID := range deviceIDs {
+		hasDevice[deviceID] = hasDevice[deviceID] || len(points[index].Times) > 0
+		for _, interval := range conflicts {
+			own, preferred := slicePoints(points[index], interval), j.points[index]
+			for row, rowTime := range own.Times {
+				if position, exists := slices.BinarySearch(preferred.Times, rowTime); !exists || math.Float64bits(preferred.Values[position]) != math.Float64bits(own.Values[row]) {
+					timesByDevice[deviceID] = append(timesByDevice[deviceID], rowTime)
+				}
+			}
 		}
-		return id
+		slices.Sort(timesByDevice[deviceID])
+		timesByDevice[deviceID] = slices.Compact(timesByDevice[deviceID])
 	}
-	for index, id := range j.instance.readIDs {
-		hasRun[getDeviceID(id)] = hasRun[getDeviceID(id)] || len(points[index].Times) > 0
+	selected := runFrames{run: run}
+	for index, deviceID := range deviceIDs {
+		times, stored := timesByDevice[deviceID], mergePoints(points[index], ordinary[index], func(ofRun, _ float64) float64 { return ofRun })
+		selected.times, selected.points = append(selected.times, times), append(selected.points, filterByTimes(stored, times, true))
+		selected.hasDevice = append(selected.hasDevice, hasDevice[deviceID])
 	}
-	added := runVersion{intervals, slices.Clone(j.points)}
-	for index, id := range j.instance.readIDs {
-		if hasRun[getDeviceID(id)] {
-			added.points[index] = mergePoints(points[index], ordinary[index], func(ofRun, _ float64) float64 { return ofRun })
+	return selected
+}
+
+// filterByTimes returns a copy of the points whose times are among times, or with isListed unset the others.
+func filterByTimes(points series.Points, times []int64, isListed bool) (kept series.Points) {
+	for row, rowTime := range points.Times {
+		if _, exists := slices.BinarySearch(times, rowTime); exists == isListed {
+			kept.Times, kept.Values = append(kept.Times, rowTime), append(kept.Values, points.Values[row])
+		}
+	}
+	return kept
+}
+
+// addVersion completes the frames of anchor. Devices that share a clock step together, so another device contributes
+// the one of all frames whose run was created nearest to that of anchor, and its preferred frame only where it has no other.
+func (j *job) addVersion(anchor runFrames, all []runFrames) {
+	added := runVersion{slices.Concat(anchor.times...), slices.Clone(j.points)}
+	if slices.Sort(added.times); len(added.times) == 0 {
+		return
+	}
+	measureDistance := func(other runFrames) int64 {
+		return max(other.run.CreationTime()-anchor.run.CreationTime(), anchor.run.CreationTime()-other.run.CreationTime())
+	}
+	farthestFirst := slices.SortedStableFunc(slices.Values(all), func(first, second runFrames) int { return cmp.Compare(measureDistance(second), measureDistance(first)) })
+	for index := range added.points {
+		sources := farthestFirst
+		if anchor.hasDevice[index] {
+			sources = []runFrames{anchor}
+		}
+		for _, source := range sources {
+			if len(source.times[index]) > 0 {
+				added.points[index] = mergePoints(filterByTimes(added.points[index], source.times[index], false), source.points[index], nil)
+			}
 		}
 	}
 	j.versions = append(j.versions, added)
@@ -113,14 +174,13 @@ func (j *job) evaluateVersions() (worst series.Points) {
 	for _, version := range j.versions {
 		view := job{instance: j.instance, interval: j.interval, points: version.points}
 		samples, _ := view.evaluate(j.interval) // A run whose streams have no time in common has no samples.
-		samples = selectPoints(samples, view.checkStatusWords(samples.Times, nil))
-		var conflicting series.Points
-		for _, interval := range version.intervals {
-			part := slicePoints(samples, interval)
-			samples = slicePoints(samples, series.Interval{Start: interval.End, End: series.EndOfTime})
-			conflicting.Times, conflicting.Values = append(conflicting.Times, part.Times...), append(conflicting.Values, part.Values...)
+		isKept := view.checkStatusWords(samples.Times, nil)
+		for row, rowTime := range samples.Times {
+			paired := widenInterval(series.Interval{Start: rowTime, End: rowTime + 1}, j.instance.getTotalTolerance())
+			position, _ := slices.BinarySearch(version.times, paired.Start)
+			isKept[row] = isKept[row] && position < len(version.times) && version.times[position] < paired.End
 		}
-		worst = j.instance.rule.mergeWorstSamples(worst, conflicting)
+		worst = j.instance.rule.mergeWorstSamples(worst, selectPoints(samples, isKept))
 	}
 	return worst
 }

@@ -208,3 +208,24 @@ func (f *fixture) testRepeatedTimes(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return receiver.isWithdrawn(repeated) }, waitTimeout, pollInterval)
 }
+
+// The clocks of two devices step back together. Their values differ by 5 in each frame, except by 40 in the last repeated one. One device also has a redundant collector.
+func (f *fixture) testCommonClockStep(t *testing.T) {
+	const first, second = "alarm/step/a/value", "alarm/step/b/value"
+	receiver := startWebhook(t)
+	f.writePoints(t, newStream(first), []int64{1}, 5)
+	f.writePoints(t, newStream(second), []int64{1}, 0)
+	rulesPath := writeFile(t, formatAlarm("step", strconv.Quote(first)+" - "+strconv.Quote(second), receiver, "above = 30"))
+	rules := f.startCommand(t, "rules", rulesPath)
+	rules.waitForLog(t, "evaluating alarms")
+	rules.terminate(t) // It must not see the runs of only one device.
+	start := time.Now().UnixNano()
+	times := []int64{start, start + 1, start + 2}
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(1, 1), first, times, []float64{105, 105, 105})
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(2, 2), second, times, []float64{100, 100, 100})
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(90, 3), first, times, []float64{105, 105, 105})
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(100, 4), first, times, []float64{205, 5, 40})
+	clustertest.WriteRun(t, f.connection, series.MakeRunID(101, 5), second, times, []float64{200, 0, 0})
+	f.startCommand(t, "rules", rulesPath)
+	receiver.waitForEvents(t, "raised 40")
+}

@@ -99,6 +99,25 @@ func (f *fixture) testChangedRatio(t *testing.T) {
 	}
 }
 
+// The operator's own tags stay: owner is added, and region is corrected.
+func (f *fixture) testChangedInputTags(t *testing.T) {
+	input := newStream("derived/inherited/V", "unit", "V", "nominal", "100", "rate", "30", "bay", "1", "region", "north")
+	f.writePoints(t, input, []int64{1}, 1)
+	rules := f.startCommand(t, "rules", writeFile(t, "[[rule]]\nname = 'inherited'\nexpression = '\"derived/inherited/V\"'\nstore = 'derived/inherited/bus'\n"))
+	f.waitForValues(t, "derived/inherited/bus", 1)
+	outputID := series.IDFromName("derived/inherited/bus")
+	require.NoError(t, f.connection.UpdateTags(t.Context(), []series.StreamID{outputID}, map[string]string{"owner": "me", "region": "east"}))
+	require.NoError(t, f.connection.UpdateTags(t.Context(), []series.StreamID{input.ID}, map[string]string{"nominal": "50", "rate": "10", "bay": "", "line": "7", "region": "south"}))
+	require.NoError(t, rules.Process.Signal(syscall.SIGHUP))
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		streams, err := f.connection.Describe(t.Context(), []series.StreamID{outputID})
+		require.NoError(collect, err)
+		for key, expected := range map[string]string{"nominal": "50", "rate": "10", "bay": "", "line": "7", "region": "east", "owner": "me"} {
+			assert.Equal(collect, expected, streams[0].Tags[key], key)
+		}
+	}, waitTimeout, pollInterval)
+}
+
 // testDuplicateCollectors has two runs, which differ in whether the second of three frames is filler.
 func (f *fixture) testDuplicateCollectors(t *testing.T) {
 	streams := []series.Stream{newStream("alarm/pair::status"), newStream("alarm/pair::frequency")}

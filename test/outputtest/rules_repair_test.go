@@ -4,6 +4,7 @@ package outputtest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -105,4 +107,35 @@ func (f *fixture) testUndoneDeletionOfAnInput(t *testing.T) {
 	_, err = f.writer.DeleteInterval(t.Context(), input, series.AllTime)
 	require.NoError(t, err)
 	f.waitForValues(t, output)
+}
+
+func TestDamagedLeafOfOneInputStopsNoOtherDerivedStream(t *testing.T) {
+	f := startFixture(t, localcluster.Config{NodeCount: 1, ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--cache-size=1"}}})
+	const firstTime = 0x0102030405060708
+	damaged, healthy, times := newStream("input/damaged"), newStream("input/healthy"), make([]int64, 5000)
+	for index := range times {
+		times[index] = firstTime + int64(index)
+	}
+	f.writePoints(t, damaged, times, make([]float64, len(times))...)
+	_, err := f.connection.PreviewRetentionRule(t.Context(), series.RetentionRule{Prefix: "input/", RawAge: time.Hour}, false) // This flushes.
+	require.NoError(t, err)
+	firstLeafStart := codec.Append(nil, times[:1024], make([]float64, 1024))[:1]
+	paths, err := filepath.Glob(filepath.Join(f.cluster.GetObjectDirectory(), "*", "*-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if offset := bytes.Index(content, binary.LittleEndian.AppendUint64(nil, firstTime)); err == nil && offset >= 3 && content[offset-3] == firstLeafStart[0] {
+			content[offset]++
+			damagedPath := filepath.Join(t.TempDir(), "object")
+			require.NoError(t, os.WriteFile(damagedPath, content, 0o600))
+			require.NoError(t, os.Rename(damagedPath, path))
+		}
+	}
+	_, err = f.connection.Raw(t.Context(), damaged.ID, series.Interval{Start: firstTime, End: firstTime + 1})
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "err=%v", err)
+
+	f.writePoints(t, healthy, []int64{1}, 60)
+	f.startCommand(t, "rules", writeFile(t, formatDerivedStream("damaged", strconv.Quote(damaged.Name), "derived/damaged", "")+
+		formatDerivedStream("healthy", strconv.Quote(healthy.Name), "derived/healthy", "")))
+	f.waitForValues(t, "derived/healthy", 60)
 }
