@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // buildScaledPhasors returns a configuration of float phasors called VA.
@@ -96,6 +97,14 @@ func TestCorrectedTagsWithoutAnyRecordCountAsAChange(t *testing.T) {
 	require.Equal(t, "site/PMU/VA@"+alternate.Tags[definitionTag]+".magnitude", alternate.Name)
 	catalog.streams[testStream].Tags[definitionTag] = alternate.Tags[definitionTag]
 	require.True(t, isPlain(t, catalog, directory, 2), "the tag returns the channel to its streams")
+}
+
+func TestKnownIssueNewDirectoryMovesAChannelWithCorrectedTags(t *testing.T) {
+	var err error
+	if !isPlain(t, collectAndCorrect(t, definitionTag), newDirectory(t, nil), 2) {
+		err = fmt.Errorf("the channel has left %s", testStream)
+	}
+	expectedfailure.RequireFailure(t, err, "the channel has left")
 }
 
 func TestImportWithTheOtherConfigurationTypeKeepsIntegerAnalogs(t *testing.T) {

@@ -77,6 +77,12 @@ func (c *clock) unwrapTimestamp(timestamp float64) float64 {
 	return timestamp + float64(c.overflowCount)*timestampModulus
 }
 
+// endsCycleBeforeTrigger reports whether the trigger time shows more overflows than the timestamps so far, in a record without a sample rate.
+func (c *clock) endsCycleBeforeTrigger() bool {
+	triggerTicks := float64(c.config.triggerTime-c.config.startTime) / c.config.tickNanoseconds
+	return len(c.config.segments) == 0 && triggerTicks >= float64(c.overflowCount+1)*timestampModulus
+}
+
 // advancePosition also detects a binary file of another layout, in which values are read as sample numbers.
 func (c *clock) advancePosition(next *sample, rowNumber int64) error {
 	step := next.number - c.lastNumber

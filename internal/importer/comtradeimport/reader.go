@@ -181,6 +181,10 @@ func (r *Reader) ListMessages() (messages importer.Messages) {
 		messages.AddNote("the 32-bit timestamps overflow %d times, and the times continue; they are too early after any gap of over %v",
 			r.clock.overflowCount, cycle)
 	}
+	if r.clock.endsCycleBeforeTrigger() {
+		messages.AddWarning("the trigger is after the last sample, and beyond the range of the 32-bit timestamps; " +
+			"they can have overflowed during a gap, and the times after it are then too early")
+	}
 	r.describeSkew(&messages)
 	if err := r.checkCompleteness(); err != nil {
 		messages.AddWarning("%v", err)

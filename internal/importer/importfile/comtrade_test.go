@@ -86,6 +86,7 @@ func TestIrregularRecordsAreReadOrExplained(t *testing.T) {
 		{editConfig("1\n1000,3", "2\n1000,2\n100,3"), "1,,0,0\n2,,0,0\n3,,0,1\n", tableOptions{}, "TRIP 0:0 1:0 11:1"},
 		{recordConfig, "65535,,0,0\n0,,0,0\n1,,0,1\n", tableOptions{}, "TRIP 0:0 1:0 2:1"},
 		{recordConfig, "1,,0,0\n3,,0,1\n", tableOptions{}, "TRIP 0:0 2:1"},
+		{editConfig("1\n1000,3", "0\n0,2", "12:00:00.001000", "13:20:00.000000"), "1,0,1,0\n2,505032704,2,0\n", tableOptions{}, "overflowed during a gap"},
 		{editConfig("TRIP", "IA"), asciiSamples, tableOptions{}, "IA#1 0:6 2:-1 north/relay/IA#2 0:0"},
 		{editConfig("1000,3", "100,3"), asciiSamples, tableOptions{}, "sample 2 contradicts the sample rate"},
 		{editConfig("1\n1000,3", "0\n0,2"), "1,0,1,0\n2,0,2,0\n", tableOptions{}, "1 rows repeat earlier times and replaced 2 values"},

@@ -194,6 +194,32 @@ func TestEachStepOfAPreferenceKeepsFramesWhole(t *testing.T) {
 	require.Len(t, copies[0].Times, 2000)
 }
 
+// Each range has its own Preference, which commits separately. A snapshot can take the roots in between.
+func TestKnownIssuePreferencesOfTwoRangesMixRuns(t *testing.T) {
+	ranges, id := []*testRange{newTestRange(t, defaultShape), newTestRange(t, defaultShape)}, testIDs[0]
+	for _, r := range ranges {
+		r.checksVersions = true
+		r.writeRun(id, testRuns[2], makeRun(0, 1, 1, func(int) float64 { return 1 }))
+		r.writeRun(id, testRuns[3], makeRun(0, 1, 1, func(int) float64 { return 2 }))
+		r.flush(Maintenance{})
+	}
+	var mixError error
+	for _, r := range ranges {
+		r.flushAllSteps(r.store.PlanPreference(testIDs[:1], []series.Interval{series.AllTime}, testRuns[3], testRuns[1]), 1, func() {
+			var frame []float64
+			for _, read := range ranges {
+				points, err := read.openStream(id).ReadAt(t.Context(), []int64{0})
+				require.NoError(t, err)
+				frame = append(frame, points.Values...)
+			}
+			if frame[0] != frame[1] {
+				mixError = fmt.Errorf("one frame has the values of two runs: %v", frame)
+			}
+		})
+	}
+	expectedfailure.RequireFailure(t, mixError, "values of two runs")
+}
+
 func TestKnownIssueUnboundedVersionsOfOneTime(t *testing.T) {
 	r, id := newTestRange(t, defaultShape), testIDs[0]
 	for index := range int64(2 * multirun.MaxBlockVersions) {

@@ -6,4 +6,4 @@
 - **Fix.** Such a configuration is unconfirmed, and the collector requests another after the first data frame. Without an answer in 2 s, the first applies only if the change bit has no edge across the break.
 - **Test.** `TestConfigurationBeforeTheFirstFrameIsConfirmed`, `TestUnansweredConfirmationStopsNoDevice`.
 - **Open.** A device that answers no second request can still hide a change there, if the collector never saw its bit set. Nothing that it sends shows the change,
-  and waiting without a timeout would store no frame of a device that sends one configuration. The expected failure is `TestChangeBeforeTheFirstFrameOfADeviceThatAnswersOnceIsNoticed`.
+  and waiting without a timeout would store no frame of a device that sends one configuration. The expected failure is `TestKnownIssueChangeBeforeTheFirstFrameOfADeviceThatAnswersOnce`.

@@ -11,5 +11,6 @@
 **Cost.** A stream that is sparser than the others is read ahead in vain.
 
 **What remains.** Ranges commit separately, and a query reads in pages, so streams without a shared placement key and queries that overlap a step can still mix runs, like any concurrent write. Every client warns of the conflict.
+An atomic preference would need a transaction across ranges and one snapshot for a whole query, and the store has neither. `TestKnownIssuePreferencesOfTwoRangesMixRuns` shows it.
 
 **Test.** `TestEachStepOfAPreferenceKeepsFramesWhole`.

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/collector/source"
 	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // collectSessions runs a TCP device on a simulated clock. In script, | is a new connection, and 0 and 1 are frames with that change bit.
@@ -150,4 +151,12 @@ func TestFramesBeforeAChangeDuringTheConfirmationAreKeptUndecoded(t *testing.T) 
 		expected[testframes.GetTime(index)] = float64(index)
 	}
 	require.Equal(t, expected, readCapture(t, slices.Concat(kept.Before, kept.Frames, kept.Before)))
+}
+
+func TestKnownIssueChangeBeforeTheFirstFrameOfADeviceThatAnswersOnce(t *testing.T) {
+	var err error
+	if actual, _ := collectSessions(t, "|A0.0b0"); strings.ContainsAny(actual, "Aa") {
+		err = fmt.Errorf("frames of configuration B are decoded as %s", actual)
+	}
+	expectedfailure.RequireFailure(t, err, "frames of configuration B are decoded as")
 }
