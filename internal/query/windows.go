@@ -108,6 +108,9 @@ func (e *Executor) chooseGrid(ctx context.Context, data dataset) (grid quantity.
 		}
 		if bounds.OmitsStart { // Anchor the windows at the Unix epoch.
 			bounds.Start = min(series.MinTime/int64(rule.Width)*int64(rule.Width), bounds.End)
+			if err := e.refuseEarlierPoints(ctx, data.listGridIDs(), bounds.Start); err != nil {
+				return grid, covered, err
+			}
 		}
 		return quantity.WindowGrid{Interval: bounds.Interval, Width: rule.Width}, covered, bounds.Validate()
 	}
@@ -115,6 +118,17 @@ func (e *Executor) chooseGrid(ctx context.Context, data dataset) (grid quantity.
 		grid.Interval, grid.Width = covered.AlignWindows(rule.MaxCount)
 	}
 	return grid, covered, err
+}
+
+// refuseEarlierPoints fails if one of ids has a point before firstStart, whose window would start before the earliest time.
+func (e *Executor) refuseEarlierPoints(ctx context.Context, ids []series.StreamID, firstStart int64) error {
+	points, err := e.Reader.FindNearestTimes(ctx, ids, series.MinTime, series.Forward)
+	for index, point := range points {
+		if point != nil && point.Time < firstStart {
+			return invalidf("stream %s has a point at %d ns, whose window would start before the earliest time; pass start", ids[index], point.Time)
+		}
+	}
+	return err
 }
 
 // prepareWindows completes data, whose windows cover interval. They exclude bad samples by default. The result has quantities.
