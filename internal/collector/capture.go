@@ -72,7 +72,7 @@ func (r *CaptureReader) Read() (_ importer.Batch, err error) {
 	}
 	batch := r.unread[0]
 	if r.unread = r.unread[1:]; batch.Schema != r.schema {
-		err = r.openSchema(batch.Schema)
+		err = r.openSchema(batch)
 	}
 	if err == nil {
 		r.times, r.values, err = r.decoder.AppendFrames(r.times[:0], r.values[:0], batch)
@@ -90,12 +90,21 @@ func (r *CaptureReader) Read() (_ importer.Batch, err error) {
 	return importer.Batch{Runs: r.runs, RunID: batch.Run, RowCount: int64(batch.FrameCount)}, nil
 }
 
-func (r *CaptureReader) openSchema(schema source.Schema) error {
-	decoder, streams, err := resolveSchema(r.ctx, r.resolver, schema)
+// openSchema takes the first batch of a schema.
+func (r *CaptureReader) openSchema(batch source.Batch) error {
+	decoder, err := c37118source.NewDecoder(batch.Schema)
 	if err != nil {
 		return err
 	}
-	r.schema, r.decoder, r.runs = schema, decoder, make([]importer.Run, len(streams))
+	for frameTime := range batch.AllFrames() {
+		decoder.Start = r.resolver.RecordConfig(decoder.Device.Name, decoder.Config, frameTime)
+		break
+	}
+	streams, err := r.resolver.ResolveStreams(r.ctx, decoder.Device, decoder.Config, decoder.ConfigType, decoder.Start)
+	if err != nil {
+		return err
+	}
+	r.schema, r.decoder, r.runs = batch.Schema, decoder, make([]importer.Run, len(streams))
 	for index, stream := range streams {
 		r.runs[index] = importer.Run{Name: strings.TrimPrefix(stream.Name, importer.TerminatePrefix(r.prefix)), Tags: stream.Tags}
 	}

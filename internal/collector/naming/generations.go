@@ -1,19 +1,19 @@
 package naming
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// changeCountTag has the CFGCNT with which the streams of a later generation were created.
-	changeCountTag = "change_count"
+	// layoutStartTag has the time of the device from which the configuration has applied that created a stream of a later generation.
+	layoutStartTag = "layout_start"
 	// probedGenerationCount is the number of generations in one lookup. A change of a channel's definition can leave gaps among their streams.
 	probedGenerationCount = 8
 	// Beyond maxPeriodCount, a group forgets its oldest period whose layout has a later one.
@@ -33,7 +33,7 @@ type layout struct {
 
 // period is a time in which a group has had one layout and one CFGCNT. It lasts until the next one.
 type period struct {
-	// Start is in Unix nanoseconds, by the clock of this collector.
+	// Start is a result of RecordConfig.
 	Start       int64  `json:"start"`
 	Key         string `json:"key"`
 	ChangeCount uint16 `json:"change_count"`
@@ -45,13 +45,16 @@ type deviceHistory struct {
 	// Digest covers all that the layouts of the latest configuration depend on. It has applied since Start.
 	Digest string `json:"digest"`
 	Start  int64  `json:"start,omitzero"`
+	// FirstTime is that of the first frame of the configuration with the start 0.
+	FirstTime int64 `json:"first_time,omitzero"`
 	// Periods has those of each group, in time order. No slice is modified.
 	Periods map[string][]period `json:"periods,omitempty"`
 }
 
-// RecordConfig takes the configurations of a device in the order in which they apply, and returns the argument start of ResolveStreams.
-// That is 0 for the first one. It stays the same while the layouts do, also through a restart, so that live frames have the schema of their backlog.
-func (r *Resolver) RecordConfig(deviceName string, config *c37118.Config) (start int64) {
+// RecordConfig takes the configurations of a device in the order in which they apply, each with the time of its first frame.
+// It returns the argument start of ResolveStreams: 0 for the first one, and then that time, unless the clock has gone back.
+// The result stays the same while the layouts do, also through a restart, so that live frames have the schema of their backlog.
+func (r *Resolver) RecordConfig(deviceName string, config *c37118.Config, frameTime int64) (start int64) {
 	var described []byte
 	for _, station := range config.Stations {
 		described = fmt.Appendf(described, "%q %d %d %q", station.Name, station.IDCode, station.ChangeCount, station.Digitals)
@@ -66,8 +69,10 @@ func (r *Resolver) RecordConfig(deviceName string, config *c37118.Config) (start
 	defer r.mutex.Unlock()
 	history, digest := r.histories[deviceName], formatHash(described)
 	if history.Digest != digest {
-		if history.Digest != "" {
-			history.Start = max(time.Now().UnixNano(), history.Start+1)
+		if history.Digest == "" {
+			history.FirstTime = frameTime
+		} else {
+			history.Start = max(frameTime, history.Start+1)
 		}
 		history.Digest = digest
 		r.histories[deviceName], r.needsSave = history, true
@@ -115,7 +120,7 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	var added, probed []int
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
-	trustsCluster := make([]bool, len(layouts))
+	startTime := cmp.Or(start, r.histories[deviceName].FirstTime)
 	for index, current := range layouts {
 		var isRecorded bool
 		periods := history[current.group]
@@ -123,7 +128,7 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 			continue
 		}
 		if current.formatFirstName != nil {
-			probed, trustsCluster[index] = append(probed, index), len(periods) == 0 && !r.isImport
+			probed = append(probed, index)
 		}
 		if current.formatFirstName != nil || len(periods) > 0 {
 			added = append(added, index)
@@ -143,7 +148,7 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		}
 		var raised []int
 		for position, index := range probed {
-			if increase := layouts[index].countStartedGenerations(stored[position*probedGenerationCount:][:probedGenerationCount], trustsCluster[index]); increase > 0 {
+			if increase := countStartedGenerations(stored[position*probedGenerationCount:][:probedGenerationCount], startTime); increase > 0 {
 				proposed[index].Generation, raised = proposed[index].Generation+increase, append(raised, index)
 			}
 		}
@@ -161,14 +166,13 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	return generations, nil
 }
 
-// countStartedGenerations takes the first streams of consecutive generations. One with a higher CFGCNT follows the configuration of l, as that
-// of a backlog or of a capture, unless includesAll is set: a collector without a history receives the present one, and a device can reset its count.
-func (l layout) countStartedGenerations(stored []*series.Stream, includesAll bool) (count int) {
+// countStartedGenerations takes the first streams of consecutive generations. Those that began after startTime do not apply to a backlog or a capture of that time.
+func countStartedGenerations(stored []*series.Stream, startTime int64) (count int) {
 	for offset, stream := range stored {
 		if stream == nil {
 			continue
 		}
-		if changeCount, _ := strconv.Atoi(stream.Tags[changeCountTag]); includesAll || changeCount <= int(l.changeCount) {
+		if layoutStart, _ := strconv.ParseInt(stream.Tags[layoutStartTag], 10, 64); layoutStart <= startTime {
 			count = offset + 1
 		}
 	}

@@ -83,7 +83,7 @@ func (r *Resolver) addOrders(ctx context.Context, deviceName string, streams []s
 			if generations[index] > 0 {
 				member.definition += hashGeneration(group.key, generations[index])
 				for _, stream := range member.streams {
-					stream.Tags[changeCountTag] = fmt.Sprint(group.changeCount)
+					stream.Tags[layoutStartTag] = fmt.Sprint(start)
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package naming
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -151,18 +152,24 @@ func TestReturningLayoutGetsOtherStreams(t *testing.T) {
 	}
 }
 
-func TestImportSelectsTheGenerationOfItsChangeCount(t *testing.T) {
-	catalog, directory, configs := newFakeCatalog(), newDirectory(t, nil), []*c37118.Config{buildChannels("ab"), buildChannels("b"), buildChannels("bc")}
-	var expected []string
-	for index, config := range configs {
-		config.Stations[0].ChangeCount = uint16(index)
-		expected = append(expected, catalog.collect(t, directory, config, "magnitude")[0])
-	}
-	for index, config := range configs {
-		config = transmitConfig(t, c37118.TypeConfig3, config)
-		streams, err := NewImportResolver(catalog.describeStreams).ResolveStreams(t.Context(), series.Named("site"), config, c37118.TypeConfig3, 1)
+// CFGCNT is constant. The capture of each period is imported alone, and the backlog has all periods.
+func TestCapturesAndBacklogsSelectTheGenerationOfTheirTime(t *testing.T) {
+	catalog, history := newFakeCatalog(), []string{"ab", "abc", "bc", "bcd"}
+	resolve := func(r *Resolver, index int) string {
+		config := transmitConfig(t, c37118.TypeConfig3, buildChannels(history[index]))
+		streams, err := r.ResolveStreams(t.Context(), series.Named("site"), config, c37118.TypeConfig3, r.RecordConfig("site", config, int64(100+index)))
 		require.NoError(t, err)
-		require.Equal(t, expected[index], streams[2].Name)
+		_, _ = catalog.claimStreams(t.Context(), streams) // The first write creates them.
+		return streams[2].Name
+	}
+	var expected []string
+	live, lagging := newResolver(catalog.claimStreams, slog.New(slog.DiscardHandler)), newResolver(catalog.claimStreams, slog.New(slog.DiscardHandler))
+	for index := range history {
+		expected = append(expected, resolve(live, index))
+	}
+	for index := range history {
+		require.Equal(t, expected[index], resolve(lagging, index), "the backlog")
+		require.Equal(t, expected[index], resolve(NewImportResolver(catalog.describeStreams), index), "a capture")
 	}
 }
 

@@ -121,11 +121,8 @@ func (r *Resolver) Save(directory vfs.FS) error {
 }
 
 // ResolveStreams returns a stream for the time quality, and then one for each value of config.AppendValues.
-// start is the result of RecordConfig. An import passes the configurations in their order instead.
+// start is the result of RecordConfig.
 func (r *Resolver) ResolveStreams(ctx context.Context, device series.Stream, config *c37118.Config, configType c37118.FrameType, start int64) ([]series.Stream, error) {
-	if r.isImport {
-		start = r.RecordConfig(device.Name, config)
-	}
 	stationNames, err := r.assignStationNames(ctx, device, config, start)
 	if err != nil {
 		return nil, fmt.Errorf("look up the stations of device %q: %w", device.Name, err)

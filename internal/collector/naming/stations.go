@@ -42,6 +42,7 @@ func (i stationIdentity) formatOrderedName(position, total, generation int) stri
 type stationPlan struct {
 	device    series.Stream
 	config    *c37118.Config
+	start     int64
 	baseNames map[string]bool
 	// changeCounts has the highest CFGCNT of equal stations.
 	totals, changeCounts, generations map[stationIdentity]int
@@ -50,7 +51,7 @@ type stationPlan struct {
 // assignStationNames gives each station the first of NAME, NAME#2, NAME#3 and so on that its IDCODE owns.
 // The tag id_code of the stream DEVICE/STATION/status records the owner.
 func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream, config *c37118.Config, start int64) ([]string, error) {
-	plan := stationPlan{device, config, map[string]bool{}, map[stationIdentity]int{}, map[stationIdentity]int{}, map[stationIdentity]int{}}
+	plan := stationPlan{device, config, start, map[string]bool{}, map[stationIdentity]int{}, map[stationIdentity]int{}, map[stationIdentity]int{}}
 	for _, station := range config.Stations {
 		identity := getIdentity(station)
 		plan.totals[identity]++
@@ -58,7 +59,7 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 	}
 	_, err := r.claimStationNames(ctx, plan) // The owners show whether a single station has had an equal one.
 	if err == nil {
-		err = r.resolveStationGenerations(ctx, plan, start)
+		err = r.resolveStationGenerations(ctx, plan)
 	}
 	if err != nil {
 		return nil, err
@@ -73,7 +74,7 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 }
 
 // resolveStationGenerations fills plan.generations.
-func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPlan, start int64) error {
+func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPlan) error {
 	var identities []stationIdentity
 	var layouts []layout
 	r.mutex.Lock()
@@ -89,7 +90,7 @@ func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPl
 		})
 	}
 	r.mutex.Unlock()
-	generations, err := r.resolveGenerations(ctx, plan.device.Name, layouts, start)
+	generations, err := r.resolveGenerations(ctx, plan.device.Name, layouts, plan.start)
 	for index, generation := range generations {
 		plan.generations[identities[index]] = generation
 	}
@@ -108,7 +109,7 @@ func (r *Resolver) claimStationNames(ctx context.Context, plan stationPlan) ([]s
 		for index, status := range statuses {
 			identity := getIdentity(config.Stations[index])
 			if plan.generations[identity] > 0 {
-				status.Tags[changeCountTag] = strconv.Itoa(plan.changeCounts[identity])
+				status.Tags[layoutStartTag] = fmt.Sprint(plan.start)
 			}
 			if plan.totals[identity] > 1 {
 				status.Tags[definitionTag] = strconv.Itoa(plan.totals[identity])

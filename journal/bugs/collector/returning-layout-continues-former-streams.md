@@ -12,14 +12,15 @@
 For all three kinds, a layout that returns after another now has the next *generation*, and so other streams. That replaces the hash of CFGCNT.
 
 A return can have the bytes of the first configuration, and a backlog resolves old configurations late. So the collector notes when a layout begins, puts that time into the schema of its frames, and keeps the periods of each group.
-A collector that meets a new layout or CFGCNT looks for the streams of later generations. An import takes only those whose tag `change_count` does not exceed that of its capture.
+A collector that meets a new layout or CFGCNT looks for the streams of later generations. It takes only those whose tag `layout_start` does not follow its own first frame.
 
-**Failed attempt.** The first version took the time from the first frame of each process. After a restart, the live frames then had another schema than their backlog, and waited for all of it. `TestLiveFramesPrecedeTheBacklog` showed that. The time is now saved, and stays while the layouts do.
+**Failed attempts.** The first version took the time from the first frame of each process. After a restart, the live frames then had another schema than their backlog, and waited for all of it. `TestLiveFramesPrecedeTheBacklog` showed that. The time is now saved, and stays while the layouts do.
+The second selected a stored generation by CFGCNT. An independent model tester showed that a lagging collector of a device with a constant count then mixed two periods.
 
 **Cost.** The file `layouts.json`. A device that alternates between two layouts gets new streams each time. An inserted station leaves an empty stream `PMU#2/status` as the record.
 A collector of 0.5.0 that sends the spool of a later one gives new streams the tag `configuration_start`.
 
 **What remains.** A collector that receives no configuration in between sees the same bytes as without any change, apart from CFGCNT, which unrelated changes raise too. That is the case of an exchange of two equal channels.
-The import of an old capture takes the newest generation if the device keeps its CFGCNT.
+A collector without a history takes an earlier generation if the device's clock is far behind at its first frame.
 
-**Tests.** `TestReturningLayoutGetsOtherStreams`, `TestLayoutThatReturnsDuringAnOutageGetsOtherStreams`, `TestInsertedEqualStationContinuesNoStreams`, `TestEqualStationsOfAnEarlierReleaseKeepTheirStreams`, `TestImportSelectsTheGenerationOfItsChangeCount`.
+**Tests.** `TestReturningLayoutGetsOtherStreams`, `TestLayoutThatReturnsDuringAnOutageGetsOtherStreams`, `TestInsertedEqualStationContinuesNoStreams`, `TestEqualStationsOfAnEarlierReleaseKeepTheirStreams`, `TestCapturesAndBacklogsSelectTheGenerationOfTheirTime`.

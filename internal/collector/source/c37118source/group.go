@@ -23,7 +23,7 @@ type Options struct {
 	// Dial has the contract of (*net.Dialer).DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// RecordConfig, if not nil, receives each configuration that begins to apply, and returns its Decoder.Start.
-	RecordConfig func(deviceName string, config *c37118.Config) (start int64)
+	RecordConfig func(deviceName string, config *c37118.Config, frameTime int64) (start int64)
 	// PrepareReceiver is called before a receiver gets any input. FinishReceivers follows the last input of those that Update removes.
 	PrepareReceiver func(*Receiver)
 	FinishReceivers func([]*Receiver)

@@ -57,7 +57,7 @@ type Receiver struct {
 	// recordedAt is the creation time of the runs of a recording, whose frames have no times of arrival.
 	recordedAt time.Time
 	// recordConfig is Options.RecordConfig, or nil.
-	recordConfig func(deviceName string, config *c37118.Config) (start int64)
+	recordConfig func(deviceName string, config *c37118.Config, frameTime int64) (start int64)
 
 	mutex sync.Mutex
 	// tags replaces device.Tags, because a reload can change it.
@@ -341,7 +341,7 @@ func (r *Receiver) acceptFrame(frame *dataFrame, config *configuration) {
 		r.keepUndecoded(frame, config, config)
 		return
 	}
-	r.batches.AddFrame(r.getSchema(config), run, frameTime, []byte{frame.TimeQuality}, frame.Body)
+	r.batches.AddFrame(r.getSchema(config, frameTime), run, frameTime, []byte{frame.TimeQuality}, frame.Body)
 }
 
 func (r *Receiver) rejectFrame(frame *dataFrame, before, after *configuration) {
@@ -384,12 +384,12 @@ func (r *Receiver) encodeConfig(config *configuration) []byte {
 	return config.frames
 }
 
-// getSchema gives a configuration that returns after another a different schema than before.
-func (r *Receiver) getSchema(config *configuration) source.Schema {
+// getSchema gives a configuration that returns after another a different schema than before. frameTime is that of a frame of config.
+func (r *Receiver) getSchema(config *configuration, frameTime int64) source.Schema {
 	if config.schema == "" {
 		device := series.Named(r.device.Name)
 		if device.Tags = r.tags; r.recordConfig != nil {
-			device.Tags = addStartTag(r.tags, r.recordConfig(r.device.Name, config.Config))
+			device.Tags = addStartTag(r.tags, r.recordConfig(r.device.Name, config.Config, frameTime))
 		}
 		configType, _ := r.device.selectConfigFrame()
 		config.schema = source.EncodeSchema(device, byte(configType), config.body)

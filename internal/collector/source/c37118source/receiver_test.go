@@ -115,7 +115,7 @@ func BenchmarkReceiver(b *testing.B) {
 	r.matcher.confirmationTimeout = 0
 	var splitter c37118.Splitter
 	r.receiveBytes(&splitter, testframes.EncodeConfig(c37118.TypeConfig2, testframes.IDCode, config), time.Time{})
-	decoder, err := NewDecoder(r.getSchema(r.lastConfig))
+	decoder, err := NewDecoder(r.getSchema(r.lastConfig, 0))
 	require.NoError(b, err)
 	stream := testframes.EncodeData(testframes.IDCode, config, 0, 0, 1000*framesPerBatch)
 	var times []int64
