@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,6 +34,11 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		seal, err = protocol.DecideSeal(excludedCount, replies)
 		return err
 	})
+	// The next owner acknowledges resent mutations by these records. As in a commit, only the disks that a restore would find count.
+	hasNewAddress := func(member *cluster.Replica) bool { return member.HasNewAddress }
+	if slices.ContainsFunc(members, hasNewAddress) {
+		seal.Tail = seal.Uncommitted
+	}
 	if err != nil || (len(seal.Tail) == 0 && !seal.LacksVotes) {
 		return seal.End, err
 	}
@@ -40,6 +46,18 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		return &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail,
 			Replica: replica.String(), Target: protocol.MakeTarget(state, replica)}
 	}
-	checkTail := func(replies []*pb.StoreTailResponse, _ bool) error { return protocol.CheckTailStored(replies) }
+	checkTail := func(replies []*pb.StoreTailResponse, _ bool) error {
+		recorded := slices.Clone(replies)
+		for index, member := range members {
+			if member.HasNewAddress && len(seal.Tail) > 0 {
+				recorded[index] = nil
+			}
+		}
+		err := protocol.CheckTailStored(recorded)
+		if err != nil && protocol.CheckTailStored(replies) == nil {
+			return fmt.Errorf("%w; a replica at a new address counts only once the object store has that address", err)
+		}
+		return err
+	}
 	return seal.End, callMembers(ctx, c, members, true, peer.Replica.StoreTail, makeTailRequest, checkTail)
 }

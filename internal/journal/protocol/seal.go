@@ -19,6 +19,8 @@ type Seal struct {
 	End uint64
 	// Tail has the records that must be copied to a majority before End is proposed to the config store.
 	Tail []*pb.Record
+	// Uncommitted has the records up to End that no replica knows to be committed. It includes Tail.
+	Uncommitted []*pb.Record
 	// LacksVotes is set if the end follows only from the replies of all members. Those can come from replicas that have not
 	// yet compared their records with the config store. A majority must then accept Tail, even if that is empty.
 	LacksVotes bool
@@ -61,6 +63,7 @@ func DecideSeal(excludedCount int, replies []*pb.SealResponse) (Seal, error) {
 			ErrNoSealQuorum, replyCount, memberCount, replyCount-voterCount)
 	}
 	for ; records[seal.End+1] != nil; seal.End++ {
+		seal.Uncommitted = append(seal.Uncommitted, records[seal.End+1])
 		if copyCounts[seal.End+1] < majority {
 			seal.Tail = append(seal.Tail, records[seal.End+1])
 		}

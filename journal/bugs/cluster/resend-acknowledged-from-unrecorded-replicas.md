@@ -12,4 +12,4 @@
 
 **Cost.** Those resends wait for the object store, as the other writes to that group already do.
 
-**Not covered.** If only a minority has moved, a record that the seal found on a moved disk can be on fewer than a majority of the recorded ones until the replicas repair it. Waiting in that case would stop every takeover during such an outage. This is from reading the code.
+**Not covered then,** and [fixed later](seal-counts-an-unrecorded-replica.md). If only a minority has moved, a record that the seal found on a moved disk can be on fewer than a majority of the recorded ones until the replicas repair it. Waiting in that case would stop every takeover during such an outage. This is from reading the code.
