@@ -88,8 +88,23 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 		}
 		p.next.Ranges[index] = r
 	}
+	if base.Stores.HasSecondCopy() {
+		p.keepFlushedJournals()
+	}
 	slices.Sort(p.risks)
 	return p.next, slices.Compact(p.risks)
+}
+
+// keepFlushedJournals adds the journals of base to which no range refers. They are the second copy of their flushes, and the
+// replicas delete a journal that the state omits. This restore needs none of their records, so a missing one is no risk.
+func (p *planner) keepFlushedJournals() {
+	risks := slices.Clip(p.risks)
+	for _, journal := range p.base.ListJournals() {
+		if p.journals[journal.ID] != nil && p.next.ListMembers(journal.Group) != nil {
+			p.sealJournal(journal.ID, 0)
+		}
+	}
+	p.risks = risks
 }
 
 func (p *planner) addRisk(format string, arguments ...any) {
