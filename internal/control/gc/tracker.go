@@ -15,14 +15,26 @@ import (
 
 // Tracker records the Pins of one node. It is safe for concurrent use.
 type Tracker struct {
-	getState func() *cluster.State
+	// GetSavedRevision, unless nil, returns a revision that the chain of checkpoints includes. A flush stays unsettled until that has reached it:
+	// the config store could still be rolled back past the flush, and a duplicate of its transaction could then commit it again.
+	GetSavedRevision func() int64
+	getState         func() *cluster.State
 
 	mutex          sync.Mutex
 	holds          map[*Hold]bool
 	nextFlush      uint64
 	runningFlushes map[uint64]bool
+	// unsavedFlushes has the ended flushes that GetSavedRevision may not have reached.
+	unsavedFlushes []endedFlush
 	// runningReads has a channel for each call of Hold.PinRecords, which closes it.
 	runningReads []chan struct{}
+}
+
+// endedFlush has either committed at or before revision, or has failed.
+type endedFlush struct {
+	journal  cluster.JournalID
+	number   uint64
+	revision int64
 }
 
 // NewTracker returns a tracker of a node whose mirror of the config store is getState.
@@ -107,7 +119,22 @@ func (t *Tracker) BeginFlush(journal cluster.JournalID) (objectPrefix string, se
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.runningFlushes, number)
+		if t.GetSavedRevision == nil {
+			return
+		}
+		if record := t.getState().Journals[journal]; record != nil {
+			t.unsavedFlushes = append(t.unsavedFlushes, endedFlush{journal, number, record.FlushRevision})
+			t.forgetSavedFlushes()
+		}
 	}
+}
+
+// forgetSavedFlushes also forgets those of sealed journals, which commit nothing. It requires the mutex.
+func (t *Tracker) forgetSavedFlushes() {
+	state := t.getState()
+	t.unsavedFlushes = slices.DeleteFunc(t.unsavedFlushes, func(flush endedFlush) bool {
+		return flush.revision <= t.GetSavedRevision() || !state.IsOpen(flush.journal)
+	})
 }
 
 // GetPins returns the current pins of the writer of journal. They include the roots of its ranges in the mirror,
@@ -118,6 +145,10 @@ func (t *Tracker) GetPins(journal cluster.JournalID) Pins {
 	pins := Pins{SettledFlushes: t.nextFlush, Roots: map[uint32][][]byte{}}
 	for number := range t.runningFlushes {
 		pins.SettledFlushes = min(pins.SettledFlushes, number)
+	}
+	t.forgetSavedFlushes()
+	for _, flush := range t.unsavedFlushes {
+		pins.SettledFlushes = min(pins.SettledFlushes, flush.number)
 	}
 	for _, record := range t.getState().Ranges {
 		if record.Owner == journal {

@@ -192,6 +192,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network, Site: config.Location.GetSite()}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
+	n.pins.GetSavedRevision = n.rootSaver.savedRevision.Load
 	n.trees = dependencies.NewTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadIsOpen), config.CacheBytes)
 	n.connectAdministration(dependencies)
 	n.storeSync = storesync.NewService(storesync.Dependencies{
