@@ -808,11 +808,12 @@ type FindProbeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Journal uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"` // The journal that the node is expected to write, or zero for any.
 	// Unless this is zero, the node first waits until it knows this journal as the oldest open one.
-	OldestJournal uint64   `protobuf:"fixed64,2,opt,name=oldest_journal,json=oldestJournal,proto3" json:"oldest_journal,omitempty"`
-	Probe         uint64   `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"` // The random ID of an object that the caller has just written.
-	Stores        []string `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"` // The object stores that must have it. It is empty if the cluster lists none.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldestJournal  uint64   `protobuf:"fixed64,2,opt,name=oldest_journal,json=oldestJournal,proto3" json:"oldest_journal,omitempty"`
+	Probe          uint64   `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"`                                        // The random ID of an object that the caller has just written.
+	Stores         []string `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`                                        // The object stores that must have it. It is empty if the cluster lists none.
+	ChecksContents bool     `protobuf:"varint,5,opt,name=checks_contents,json=checksContents,proto3" json:"checks_contents,omitempty"` // Instead of searching for a probe, the node reads what the first confirmation reads.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindProbeRequest) Reset() {
@@ -873,12 +874,20 @@ func (x *FindProbeRequest) GetStores() []string {
 	return nil
 }
 
+func (x *FindProbeRequest) GetChecksContents() bool {
+	if x != nil {
+		return x.ChecksContents
+	}
+	return false
+}
+
 type FindProbeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsConfirmed   bool                   `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"` // The node knows that its object store is that of the cluster.
-	IsFound       bool                   `protobuf:"varint,2,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`             // Set only together with is_confirmed.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	IsConfirmed           bool                   `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`                                 // The node knows that its object store is that of the cluster.
+	IsFound               bool                   `protobuf:"varint,2,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`                                             // Set only together with is_confirmed.
+	HasUnreadableContents bool                   `protobuf:"varint,3,opt,name=has_unreadable_contents,json=hasUnreadableContents,proto3" json:"has_unreadable_contents,omitempty"` // The result of checks_contents.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FindProbeResponse) Reset() {
@@ -921,6 +930,13 @@ func (x *FindProbeResponse) GetIsConfirmed() bool {
 func (x *FindProbeResponse) GetIsFound() bool {
 	if x != nil {
 		return x.IsFound
+	}
+	return false
+}
+
+func (x *FindProbeResponse) GetHasUnreadableContents() bool {
+	if x != nil {
+		return x.HasUnreadableContents
 	}
 	return false
 }
@@ -1488,15 +1504,17 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\adamages\x18\x03 \x03(\v2\x13.phasordb.v1.DamageR\adamages\x122\n" +
 	"\x15repaired_object_count\x18\x04 \x01(\x04R\x13repairedObjectCount\x12\x1f\n" +
 	"\vindex_bytes\x18\x05 \x01(\x04R\n" +
-	"indexBytes\"\x81\x01\n" +
+	"indexBytes\"\xaa\x01\n" +
 	"\x10FindProbeRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x0eoldest_journal\x18\x02 \x01(\x06R\roldestJournal\x12\x14\n" +
 	"\x05probe\x18\x03 \x01(\x06R\x05probe\x12\x16\n" +
-	"\x06stores\x18\x04 \x03(\tR\x06stores\"Q\n" +
+	"\x06stores\x18\x04 \x03(\tR\x06stores\x12'\n" +
+	"\x0fchecks_contents\x18\x05 \x01(\bR\x0echecksContents\"\x89\x01\n" +
 	"\x11FindProbeResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x19\n" +
-	"\bis_found\x18\x02 \x01(\bR\aisFound\"\xb8\x01\n" +
+	"\bis_found\x18\x02 \x01(\bR\aisFound\x126\n" +
+	"\x17has_unreadable_contents\x18\x03 \x01(\bR\x15hasUnreadableContents\"\xb8\x01\n" +
 	"\x11CheckStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12#\n" +
 	"\rlist_revision\x18\x02 \x01(\x03R\flistRevision\x12\x14\n" +

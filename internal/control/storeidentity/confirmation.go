@@ -20,8 +20,14 @@ import (
 // queriedPeerCount is the number of nodes that a node asks, unless it has the oldest journal.
 const queriedPeerCount = 3
 
+// peerCheckTimeout bounds the check of the contents for another node, beside the time for the ranges.
+const peerCheckTimeout = 5 * time.Second
+
 // ErrUnconfirmed means that the object store works, but the other nodes cannot confirm it yet.
 var ErrUnconfirmed = errors.New("no other node has confirmed the object store yet")
+
+// ErrUnreadableContents marks the failure of the oldest node's check of the contents, which follows a successful write.
+var ErrUnreadableContents = errors.New("cannot check the contents of the object store")
 
 // SilentPeersError is an ErrUnconfirmed that names the journals whose nodes did not answer.
 type SilentPeersError struct {
@@ -63,6 +69,11 @@ func (c *Confirmation) IsCheckingContents() bool { return c.isCheckingContents.L
 // Answer is the reply to a FindProbe request. The caller must first wait until the
 // config store's snapshot shows request.OldestJournal as the oldest open journal.
 func (c *Confirmation) Answer(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	if request.ChecksContents {
+		ctx, cancel := c.dependencies.Scheduler.WithTimeout(ctx, c.getPeerCheckTimeout())
+		defer cancel()
+		return &pb.FindProbeResponse{HasUnreadableContents: CheckContents(ctx, c.dependencies) != nil}, nil
+	}
 	c.mutex.Lock()
 	isConfirmed := c.isConfirmed
 	c.mutex.Unlock()
@@ -123,8 +134,10 @@ func (c *Confirmation) Attempt(parent context.Context, timeout time.Duration) er
 		// All flushes wait for this check, which reads every range, and whose progress a timeout discards.
 		ctx, cancel := c.dependencies.Scheduler.WithTimeout(parent, timeout+state.GetCheckpointDelay())
 		defer cancel()
-		if err := CheckContents(ctx, c.dependencies); err != nil {
+		if err := CheckContents(ctx, c.dependencies); errors.Is(err, ErrWrongStore) {
 			return err
+		} else if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnreadableContents, err)
 		}
 		if previousLocations, err = c.checkMovedStore(ctx); err != nil {
 			return err
@@ -139,6 +152,23 @@ func (c *Confirmation) Attempt(parent context.Context, timeout time.Duration) er
 	}
 	c.isConfirmed, c.previousLocations = true, previousLocations
 	return nil
+}
+
+func (c *Confirmation) getPeerCheckTimeout() time.Duration {
+	return peerCheckTimeout + c.dependencies.ConfigStore.Snapshot().GetCheckpointDelay()
+}
+
+// IsUnreadableForPeer reports whether a random other node also fails with ErrUnreadableContents. One of an earlier release never does.
+func (c *Confirmation) IsUnreadableForPeer(ctx context.Context) bool {
+	peers := c.choosePeers(c.dependencies.ConfigStore.Snapshot(), true)
+	if len(peers) == 0 {
+		return false
+	}
+	peer := peers[c.dependencies.Scheduler.Random().IntN(len(peers))]
+	ctx, cancel := c.dependencies.Scheduler.WithTimeout(ctx, 2*c.getPeerCheckTimeout())
+	defer cancel()
+	response, _ := c.dependencies.Network.Node(peer.Address).FindProbe(ctx, &pb.FindProbeRequest{Journal: uint64(peer.ID), ChecksContents: true})
+	return response.GetHasUnreadableContents()
 }
 
 // requireMembership returns ErrWrongStore unless member is the store that the cluster lists under its name.

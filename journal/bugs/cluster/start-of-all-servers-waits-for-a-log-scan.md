@@ -44,3 +44,13 @@ No node flushed for 48 s. That run has no profile, so the causes below come from
 ## Cost
 
 40 bytes in a log file for each record that is uncommitted when it closes. A start reads the active file twice. A seal after a restart of the whole group takes one more round trip.
+
+## Measured
+
+Six nodes, six replicas and six coordinators ran on four cores. One replica had a log of 3 GB, and was stopped for five sixths of its start. The first write followed the start after 10.8 s before, and 3.7 s after; one run each.
+That replica had read its summaries after 1.1 s, and its log after 7.7 s.
+
+## A mistake
+
+The first version kept the error of the early read, and returned it to every inspection. One transient error then blocked a restore for good, which two random runs of the simulation found.
+`TestRestoreInspectsADiskWhoseFirstReadHasFailed` covers it.

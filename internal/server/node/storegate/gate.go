@@ -117,6 +117,10 @@ func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited 
 			if hasPeerWritten && !errors.Is(err, storeidentity.ErrUnconfirmed) && isAwaited() {
 				isolatedCount++
 			}
+			// The probes of the other nodes show only that they can write. A successor that cannot read either would give up in turn.
+			if isolatedCount == maxIsolatedAttempts && errors.Is(err, storeidentity.ErrUnreadableContents) && g.confirmation.IsUnreadableForPeer(ctx) {
+				isolatedCount = 0
+			}
 		}
 		if !g.scheduler.Sleep(ctx, delay) {
 			return nil
@@ -153,6 +157,8 @@ func (g *Gate) HasRoot(ctx context.Context, root []byte) bool {
 
 // AnswerProbe is storeidentity.Confirmation.Answer.
 func (g *Gate) AnswerProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
-	g.hasPeerWritten.Store(true)
+	if !request.ChecksContents {
+		g.hasPeerWritten.Store(true)
+	}
 	return g.confirmation.Answer(ctx, request)
 }
