@@ -1,8 +1,12 @@
 package configstore
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
@@ -10,6 +14,8 @@ import (
 
 // A seal waits behind the requests of a large flush, at about 30 ms each.
 const maxConcurrentRequests = 2
+
+const refusalDelay = 250 * time.Millisecond
 
 // Update commits the steps of decide until it returns none, and returns the
 // state on which it did so. That state includes the committed steps.
@@ -28,7 +34,35 @@ func (s *Store) Update(ctx context.Context, decide cluster.Decision) (*cluster.S
 
 // Commit attempts steps that were decided on state, and waits until the mirror shows the outcome: the
 // steps, or the changes that they conflict with. It may omit some of a very large number of steps.
+// It also omits a step that etcd refuses by itself.
 func (s *Store) Commit(ctx context.Context, state *cluster.State, steps []cluster.Step) error {
+	err := s.commitInParts(ctx, state, steps)
+	if errors.Is(err, etcd.ErrRefused) {
+		slog.Error("a change of the config store is impossible; check --max-txn-ops and --max-request-bytes of etcd", "error", err)
+		s.scheduler.Sleep(ctx, refusalDelay) // Most callers decide again at once.
+		return ctx.Err()
+	}
+	return err
+}
+
+// commitInParts halves steps while etcd refuses them, so that a refused one blocks no other.
+func (s *Store) commitInParts(ctx context.Context, state *cluster.State, steps []cluster.Step) error {
+	err := s.commitBatches(ctx, state, steps)
+	if !errors.Is(err, etcd.ErrRefused) {
+		return err
+	}
+	parts := splitSteps(state, steps)
+	if parts == nil {
+		return err
+	}
+	err = nil
+	for _, part := range parts {
+		err = cmp.Or(s.commitInParts(ctx, state, part), err)
+	}
+	return err
+}
+
+func (s *Store) commitBatches(ctx context.Context, state *cluster.State, steps []cluster.Step) error {
 	batches := batchSteps(state, steps)
 	flushIndex := slices.IndexFunc(batches, func(b *batch) bool { return b.flushingJournal != 0 })
 	if state.IsPartial && flushIndex >= 0 {
@@ -72,9 +106,13 @@ func (s *Store) sendRequest(ctx context.Context, state *cluster.State, transacti
 }
 
 func (s *Store) sendTransaction(ctx context.Context, request etcd.Transaction) (response *etcd.TransactionResponse, err error) {
+	var refusal error
 	err = s.pool.retry(ctx, "commit a transaction", requestHedgeDelay, func(ctx context.Context, member etcd.Member) (err error) {
 		response, err = member.Commit(ctx, request)
+		if errors.Is(err, etcd.ErrRefused) {
+			refusal, err = err, nil
+		}
 		return err
 	})
-	return response, err
+	return response, cmp.Or(err, refusal)
 }

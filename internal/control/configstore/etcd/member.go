@@ -13,6 +13,9 @@ import (
 // ErrCompacted ends a watch or a read whose revision has been compacted.
 var ErrCompacted = errors.New("the required revision has been compacted")
 
+// ErrRefused means that etcd will never accept a transaction: it exceeds a limit, or writes a key twice.
+var ErrRefused = errors.New("etcd refuses the transaction")
+
 // ErrFutureRevision ends a read of a revision that the member has yet to apply.
 var ErrFutureRevision = errors.New("the required revision is a future revision")
 

@@ -2,14 +2,23 @@ package etcdclient
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 )
 
 func (m member) Commit(ctx context.Context, transaction etcd.Transaction) (*etcd.TransactionResponse, error) {
 	result, err := m.client.Do(ctx, convertTransaction(transaction))
+	if isRefusal(err) {
+		return nil, fmt.Errorf("%w: %w", etcd.ErrRefused, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -21,6 +30,12 @@ func (m member) Commit(ctx context.Context, transaction etcd.Transaction) (*etcd
 		}
 	}
 	return response, nil
+}
+
+func isRefusal(err error) bool {
+	// gRPC refuses a message that far exceeds --max-request-bytes. etcd has the same code for transient errors.
+	isLargeMessage := status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than max")
+	return isLargeMessage || errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrDuplicateKey)
 }
 
 func convertTransaction(transaction etcd.Transaction) clientv3.Op {
