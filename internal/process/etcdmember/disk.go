@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -129,6 +130,19 @@ func discardDisk(dataDirectory string) error {
 		return err
 	}
 	return clearDirectory(discarded)
+}
+
+// createEmptyLog gives a discarded disk the IDs of a new learner. Without a log, etcd would ask the members
+// for them in turn: it waits up to 19 s for each silent one, and a lagging one can answer with a removed ID.
+func createEmptyLog(dataDirectory string, metadata *etcdserverpb.Metadata) error {
+	if err := os.MkdirAll(datadir.ToMemberDir(dataDirectory), 0o700); err != nil {
+		return err
+	}
+	log, err := createLog(dataDirectory, metadata)
+	if err != nil {
+		return fmt.Errorf("create the log of a learner in %s: %w", dataDirectory, err)
+	}
+	return log.Close()
 }
 
 func syncDirectory(path string) error {

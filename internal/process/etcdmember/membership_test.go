@@ -21,7 +21,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/test/clustertest/testport"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // stopMember calls stop, and waits for the release of the peer port and the database, which can outlast stopTimeout.
@@ -153,7 +152,8 @@ func TestRemove(t *testing.T) {
 }
 
 // The peer port of member d accepts connections and never answers, as that of a paused process does.
-func TestKnownIssueJoinWaitsForSilentMember(t *testing.T) {
+// TestJoinSucceedsIfALaggingMemberListsARemovedID shows that etcd makes no request for which it would wait.
+func TestJoinSucceedsBesideASilentMember(t *testing.T) {
 	t.Parallel()
 	configs := makeConfigs(t, "a", "b", "c", "d", "e")
 	stops := startMembers(t, configs...)
@@ -162,10 +162,7 @@ func TestKnownIssueJoinWaitsForSilentMember(t *testing.T) {
 	listener, err := net.Listen("tcp", configs[3].PeerListen)
 	require.NoError(t, err)
 	defer listener.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), slowRequestTimeout)
-	defer cancel()
 	startMembers(t, configs[4])
-	expectedfailure.RequireFailure(t, ctx.Err(), "deadline exceeded")
 }
 
 func TestRunningMemberDeletesItsAttestFile(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -24,6 +25,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/test/clustertest/testport"
 )
 
@@ -52,9 +54,6 @@ func TestJoinSucceedsIfALaggingMemberListsARemovedID(t *testing.T) {
 		if request.URL.Path != membersPath || hasAnswered.Swap(true) {
 			panic(http.ErrAbortHandler)
 		}
-		for range 8 {
-			sendHeartbeat(t, joining.PeerListen, outdated)
-		}
 		writer.Header().Set("X-Etcd-Cluster-ID", fmt.Sprintf("%x", outdated.Header.ClusterId))
 		_ = json.NewEncoder(writer).Encode(outdated.Members)
 	}))
@@ -64,8 +63,13 @@ func TestJoinSucceedsIfALaggingMemberListsARemovedID(t *testing.T) {
 	lagging.StartTLS()
 	defer lagging.Close()
 
+	ctx, cancel := context.WithCancel(t.Context())
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	defer cancel()
+	heartbeats.Go(func() { task.System.Repeat(ctx, retryDelay, func() { sendHeartbeat(t, joining.PeerListen, outdated) }) })
 	startMembers(t, joining)
-	require.True(t, hasAnswered.Load())
+	require.False(t, hasAnswered.Load(), "etcd asks each member in turn, and waits up to 19 s for a silent one")
 }
 
 // sendHeartbeat returns when the request is written or has failed. The member at address reads it only after its etcd has started.

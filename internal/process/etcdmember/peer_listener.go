@@ -3,7 +3,6 @@ package etcdmember
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -65,7 +64,7 @@ func servePeers(listener net.Listener, handler http.Handler, logOutput io.Writer
 }
 
 // launchEtcd is embed.StartEtcd. It serves the peers itself until s.stopPeerServer, because etcd's listener accepts
-// any number of connections without a certificate, and passes on Raft messages before the member's ID can be checked.
+// any number of connections without a certificate.
 func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 	s.stopPeerServer()
 	listener, err := s.listenForPeers()
@@ -88,13 +87,6 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		return nil, err
 	}
 	started <- member.Server
-	// A joining etcd takes its ID from the first member that answers, and one that lags can list a removed ID
-	// at this address. Raft would panic at a deposed leader's heartbeat for that ID, because the log is empty.
-	if id := uint64(member.Server.MemberID()); !settings.IsNewCluster() && id != s.unusedID {
-		abortEtcd(member)
-		s.stopPeerServer()
-		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
-	}
 	if s.histories, err = s.startHistoryMonitor(member.Server); err != nil {
 		abortEtcd(member)
 		s.stopPeerServer()
@@ -105,8 +97,8 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 	return member, nil
 }
 
-// peerGate holds Raft requests until etcd has started, and refuses all others at once. A joining etcd
-// requests the version of every member, so two that held those requests would wait for each other for 5 s.
+// peerGate holds Raft requests until etcd has started, and refuses all others at once. A joining etcd of
+// release 0.5.0 requests the version of every member, and would wait for a held request for 5 s.
 type peerGate struct {
 	opened  chan struct{}
 	handler http.Handler

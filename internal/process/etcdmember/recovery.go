@@ -179,16 +179,20 @@ func writeCopy(directory string, response io.Reader, metadata *etcdserverpb.Meta
 	if err := errors.Join(err, database.Sync(), database.Close(), syncDirectory(datadir.ToSnapDir(directory))); err != nil {
 		return err
 	}
-	encodedMetadata, err := proto.Marshal(metadata)
-	if err != nil {
-		return err
-	}
-	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(directory), encodedMetadata)
+	log, err := createLog(directory, metadata)
 	if err != nil {
 		return err
 	}
 	state := &raftpb.HardState{Term: new(max(minTerm, header.Term)), Commit: &header.Commit}
 	return errors.Join(log.SaveSnapshot(header.Snapshot), log.Save(state, header.Entries), log.Close())
+}
+
+func createLog(dataDirectory string, metadata *etcdserverpb.Metadata) (*wal.WAL, error) {
+	encodedMetadata, err := proto.Marshal(metadata)
+	if err != nil {
+		return nil, err
+	}
+	return wal.Create(zap.NewNop(), datadir.ToWALDir(dataDirectory), encodedMetadata)
 }
 
 // checkCopy returns nil if the copy in directory is intact, and lists this member as a voter with its name and its peer URL.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -130,7 +129,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
-			settings.InitialCluster, err = s.addLearner(ctx, peers, func() error {
+			identity, err := s.addLearner(ctx, peers, func() error {
 				err := s.discardDiskForJoin(peers)
 				if err == nil {
 					err = s.supervisor.recordJoin(s.Name, peers)
@@ -141,7 +140,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			if err == nil {
 				slog.Info("joining the config store as a learner")
 				settings.ClusterState = embed.ClusterStateFlagExisting
-				return &settings, nil
+				return &settings, createEmptyLog(s.DataDirectory, identity)
 			}
 			if errors.Is(err, errJoinRefused) {
 				return nil, err
@@ -150,7 +149,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 				stopServing() // The peers must not rank the discarded disk.
 				return s.prepareStart(ctx)
 			}
-			settings.InitialCluster, reason = s.settings.InitialCluster, err.Error()
+			reason = err.Error()
 		case actionWait:
 			if errors.Is(recoveryError, errNoWitness) && listDonorURLs(peers) != nil {
 				reason = "half of the members run, and have no quorum"
@@ -171,59 +170,45 @@ func newRequestContext(ctx context.Context) context.Context {
 	return requestContext
 }
 
-// addLearner replaces this member's entry in the membership by a learner, and
-// returns the membership in the form of embed.Config.InitialCluster.
-func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (string, error) {
+// addLearner replaces this member's entry in the membership by a learner, and returns the IDs of that and of its cluster.
+func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (*etcdserverpb.Metadata, error) {
 	client, err := clientv3.New(clientv3.Config{Endpoints: listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
 	if err != nil {
-		return "", fmt.Errorf("connect to the running members: %w", err)
+		return nil, fmt.Errorf("connect to the running members: %w", err)
 	}
 	defer client.Close()
 	if err := s.checkAdmission(ctx, client); err != nil {
-		return "", err
+		return nil, err
 	}
 	ownURL := s.getPeerURL()
 	// Once the others have committed a write, a quorum of them holds every earlier entry.
 	if _, err := client.Put(newRequestContext(ctx), addressKeyPrefix+s.Name, ownURL); err != nil {
-		return "", fmt.Errorf("commit a write through the running members: %w", err)
+		return nil, fmt.Errorf("commit a write through the running members: %w", err)
 	}
 	if err := discard(); err != nil {
-		return "", err
+		return nil, err
 	}
 	listing, err := client.MemberList(newRequestContext(ctx))
 	if err != nil {
-		return "", fmt.Errorf("list the members: %w", err)
+		return nil, fmt.Errorf("list the members: %w", err)
 	}
 	for _, member := range listing.Members {
 		// etcd derives a member ID from the current second, so a new one could take that long.
 		if member.ID == s.unusedID {
-			return s.formatMembership(listing.Members, member.ID), nil
+			return &etcdserverpb.Metadata{NodeID: &member.ID, ClusterID: &listing.Header.ClusterId}, nil
 		}
 		if slices.Contains(member.PeerURLs, ownURL) {
 			if _, err := client.MemberRemove(newRequestContext(ctx), member.ID); err != nil {
-				return "", fmt.Errorf("remove the previous member %x: %w", member.ID, err)
+				return nil, fmt.Errorf("remove the previous member %x: %w", member.ID, err)
 			}
 		}
 	}
 	added, err := client.MemberAddAsLearner(newRequestContext(ctx), []string{ownURL})
 	if err != nil {
-		return "", fmt.Errorf("add a learner at %s: %w", ownURL, err)
+		return nil, fmt.Errorf("add a learner at %s: %w", ownURL, err)
 	}
 	s.unusedID = added.Member.ID
-	return s.formatMembership(added.Members, added.Member.ID), nil
-}
-
-// formatMembership invents the other members' names, because etcd matches them by peer URL.
-func (s *starter) formatMembership(members []*etcdserverpb.Member, ownID uint64) string {
-	var entries []string
-	for _, member := range members {
-		name := fmt.Sprintf("%x", member.ID)
-		if member.ID == ownID {
-			name = s.Name
-		}
-		entries = append(entries, name+"="+member.PeerURLs[0])
-	}
-	return strings.Join(entries, ",")
+	return &etcdserverpb.Metadata{NodeID: &added.Member.ID, ClusterID: &added.Header.ClusterId}, nil
 }
 
 // listVoterEndpoints returns the client URLs of the voters that answered, even if --peers lacks their addresses.
