@@ -82,19 +82,20 @@ func readDurableState(t *testing.T, c *Cluster) map[string][]byte {
 // disk returns as a copy, so that takeover loses writes. See journal/decisions/reverted-majority.md.
 func TestLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk(t *testing.T) {
 	t.Parallel()
-	runHistory := func(writesAfterCopy bool) (state map[string][]byte, violation error) {
+	var copyDelay time.Duration
+	runHistory := func(writesAfterCopy bool) (state map[string][]byte, hasNewWrite bool, violation error) {
 		violation = findViolation(func(c *Cluster) {
 			copied, emptied, lagging := c.Replicas[0], c.Replicas[1], c.Replicas[2]
 			c.Sleep(time.Second)
 			c.workload.isIngestStopped = true
 			c.Sleep(time.Second)
 			lagging.Crash(15 * time.Second)
-			c.Sleep(12 * time.Second)
+			c.Sleep(12*time.Second + copyDelay)
 			failObjectStore(c, time.Second)
 			copied.oldDisk, c.workload.isIngestStopped = copied.disk.Clone(), !writesAfterCopy
 			previousCount := c.counts["acknowledged writes"]
 			c.Sleep(100 * time.Millisecond)
-			require.Equal(t, writesAfterCopy, c.counts["acknowledged writes"] > previousCount)
+			hasNewWrite = c.counts["acknowledged writes"] > previousCount
 			for _, node := range c.Nodes {
 				node.Crash(time.Second)
 			}
@@ -106,12 +107,18 @@ func TestLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk(t *testing.T) {
 			state, c.workload.isIngestStopped = readDurableState(t, c), false
 			c.Sleep(8 * time.Second)
 		})
-		return state, violation
+		return state, hasNewWrite, violation
 	}
-	expected, violation := runHistory(false)
-	require.NoError(t, violation)
-	actual, violation := runHistory(true)
+	actual, hasNewWrite, violation := runHistory(true)
+	for !hasNewWrite && copyDelay < time.Second { // The producers write at random times, so 100 ms can pass without a write.
+		copyDelay += 100 * time.Millisecond
+		actual, hasNewWrite, violation = runHistory(true)
+	}
+	require.True(t, hasNewWrite)
 	expectedfailure.RequireFailure(t, violation, checkEnd)
+	expected, hasNewWrite, violation := runHistory(false)
+	require.False(t, hasNewWrite)
+	require.NoError(t, violation)
 	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)))
 	for name := range expected {
 		require.True(t, bytes.Equal(expected[name], actual[name]), "the histories differ in %s", name)
