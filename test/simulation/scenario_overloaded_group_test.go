@@ -21,12 +21,21 @@ func runGroupScript(t *testing.T, script func(*Cluster)) {
 	settings.Node.FlushInterval, settings.Replica.LogFileBytes = time.Minute, 1<<20
 	scenario := Scenario{settings, func(c *Cluster) {
 		c.WaitUntilServing()
-		c.waitUntilEveryNodeOwnsRanges()
-		c.Sleep(6 * time.Second)
+		c.waitUntilPlacementSettles()
 		script(c)
 		c.loop.Stop()
 	}}
 	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, func(uint64) Scenario { return scenario }, map[string]int{})
+}
+
+// waitUntilPlacementSettles outlasts the changes of groups and the rebalancing that follow the start.
+func (c *Cluster) waitUntilPlacementSettles() {
+	for hasMoved := true; hasMoved; {
+		c.waitUntilEveryNodeOwnsRanges()
+		before := c.GetState()
+		c.Sleep(8 * time.Second)
+		hasMoved = len(c.GetState().ListTransferredRanges(before)) > 0
+	}
 }
 
 // limitInput lets receiver accept fraction of what the nodes now send to it.
