@@ -30,7 +30,7 @@ Real processes on four cores, alternately, with all points read back. Each figur
 | | Before, s | After, s | After the first 10 s |
 | --- | --- | --- | --- |
 | `slow-group`, three runs | 13.3; 16.0; 27.5, growing until the fault ended | 3.9; 2.9; 6.1 | At most 0.11 |
-| The simulation, a replica with 60% of the needed bandwidth | 7.5 to 12.7 without shedding (3 seeds) | 2.4 to 4.2 (6 seeds) | At most 0.21 in the last 15 s |
+| The simulation, a replica with 60% of the needed bandwidth | 7.5 to 12.7 without shedding (3 seeds) | 2.6 to 7.1, and over 5 in two of 12 seeds | At most 0.21 in the last 15 s |
 | The simulation, a quota that lasts less than a flush, for 40 s | 39 (3 seeds) | 1.7 to 4.0 (6 seeds) | |
 
 What remains is the 2 s of evidence, the time until the backlog reaches 500 ms, and a handoff, whose commit waits in the same queue.

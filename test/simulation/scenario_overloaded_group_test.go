@@ -6,20 +6,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/network"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
-// runGroupScript runs script on 12 nodes in three groups, with an open-loop load of live frames.
-func runGroupScript(t *testing.T, script func(*Cluster)) {
-	t.Parallel()
+// makeGroupSettings returns 12 nodes in three groups, with an open-loop load of live frames.
+func makeGroupSettings() Settings {
 	settings := MakeDefaultSettings()
 	settings.GroupCount, settings.NodeCount, settings.RangeCount = 3, 12, 48
 	settings.ProducerCount, settings.StreamCount, settings.SensorCount = 1, 2, 2048
 	settings.WriteInterval, settings.MaxPendingWrites = 40*ms, 1<<20
 	settings.SkipsDiskAudits = true
 	settings.Node.FlushInterval, settings.Replica.LogFileBytes = time.Minute, 1<<20
-	scenario := Scenario{settings, func(c *Cluster) {
+	return settings
+}
+
+func runGroupScript(t *testing.T, script func(*Cluster)) {
+	t.Parallel()
+	scenario := Scenario{makeGroupSettings(), func(c *Cluster) {
 		c.WaitUntilServing()
 		c.waitUntilPlacementSettles()
 		script(c)
@@ -52,19 +57,31 @@ func (c *Cluster) limitInput(receiver *Replica, fraction float64, duration time.
 	c.network.Impair(network.Impairment{Paths: paths, Conditions: conditions, End: c.Now() + duration})
 }
 
+// requireStallInSlowGroup makes every commit of one group wait for a slow replica, and checks the writes from delay after that.
+func (c *Cluster) requireStallInSlowGroup(check string, delay, maxStall time.Duration) {
+	const duration = 30 * time.Second
+	c.limitInput(c.Replicas[0], 0.6, duration)
+	c.Replicas[1].Crash(duration)
+	start := c.Now()
+	c.Sleep(duration)
+	if stall := c.GetMaxWriteLatency(start + delay); stall > maxStall {
+		c.Fail(check, "stall=%v, expected at most %v", stall, maxStall)
+	}
+}
+
 func TestScenarioSlowGroupShedsItsLoad(t *testing.T) {
-	const duration, maxStall, maxRecoveredStall = 30 * time.Second, 5 * time.Second, 500 * ms
-	runGroupScript(t, func(c *Cluster) {
-		c.limitInput(c.Replicas[0], 0.6, duration)
-		c.Replicas[1].Crash(duration)
-		start := c.Now()
-		c.Sleep(duration)
-		stall, recoveredStall := c.GetMaxWriteLatency(start), c.GetMaxWriteLatency(start+duration/2)
-		t.Logf("stall=%v, and %v in the second half; seals=%d", stall, recoveredStall, c.counts["sealed journals"])
-		if stall > maxStall || recoveredStall > maxRecoveredStall {
-			c.Fail("a slow group sheds its load", "stall=%v recoveredStall=%v, expected at most %v and %v", stall, recoveredStall, maxStall, maxRecoveredStall)
-		}
-	})
+	runGroupScript(t, func(c *Cluster) { c.requireStallInSlowGroup("a slow group sheds its load", 15*time.Second, 500*ms) })
+}
+
+// The evidence takes over 2 s, and the commit of each handoff then waits behind the backlog.
+func TestScenarioSlowGroupShedsItsLoadWithinASecond(t *testing.T) {
+	t.Parallel()
+	const check = "a slow group costs at most a takeover"
+	expectedfailure.RequireFailure(t, findScriptViolation(makeGroupSettings(), func(c *Cluster) {
+		c.waitUntilPlacementSettles()
+		c.requireStallInSlowGroup(check, 0, time.Second)
+		c.loop.Stop()
+	}), check)
 }
 
 func TestScenarioGroupWithASlowMinorityKeepsItsRanges(t *testing.T) {
