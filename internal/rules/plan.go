@@ -279,6 +279,9 @@ func (p *planner) assignStatuses(ctx context.Context, planned *instance, hasStat
 		for _, key := range relevantTags {
 			fmt.Fprintln(digest, input.Tags[key])
 		}
+		if tags := input.Tags; tags["unit"] == "" && tags["quantity"] != "" && tags["scale"]+tags["angle_offset"] != "" { // It decides whether those apply.
+			fmt.Fprintln(digest, tags["quantity"])
+		}
 	}
 	if planned.readIDs = slices.Concat(planned.inputIDs, planned.statusIDs); !planned.rule.isAlarm() {
 		planned.readIDs = append(planned.readIDs, planned.output.ID)
