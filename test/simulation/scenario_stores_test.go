@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
@@ -347,6 +348,27 @@ func TestScenarioRetainedFlushesYieldWithoutTheConfigStore(t *testing.T) {
 		c.Sleep(5 * time.Second)
 		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 	})
+}
+
+// The records are the second copy of their flushes.
+func TestKnownIssueFlushedRecordsStayWhileAStoreIsAbsent(t *testing.T) {
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.WriteInterval = true, 4, 4, 200*time.Millisecond
+	expectedfailure.RequireFailure(t, findScriptViolation(settings, func(c *Cluster) {
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+		c.InterruptStore(c.SiteStores[1], 2*reclamationTimeout, false, c.Hosts...)
+		waitForRetention(c, true)
+		c.Sleep(10 * time.Second)
+		waitForFrees(c)
+		flushedBytes := c.Replicas[0].getStatus().Usage.UsedBytes
+		c.requireWithin(reclamationTimeout, checkReclamation, func() string {
+			if usedBytes := c.Replicas[0].getStatus().Usage.UsedBytes; usedBytes >= flushedBytes/2 {
+				return fmt.Sprintf("the flushed records remain, and the journal has %d bytes", usedBytes)
+			}
+			return ""
+		})
+	}), "the flushed records remain")
 }
 
 func waitForRetention(c *Cluster, expected bool) {

@@ -21,6 +21,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 var errRefused = errors.New("refused")
@@ -129,6 +130,25 @@ func TestJoinCopiesWhileItWalks(t *testing.T) {
 		f.measureJoin()
 		t.Log(time.Since(startTime), "for walks and copies of", expectedWalks, "each")
 		require.Less(t, time.Since(startTime), expectedWalks*7/4)
+	})
+}
+
+// The rate permits the copies at once.
+func TestKnownIssueWalksBoundTheDurationOfAJoin(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const rangeCount, walkDuration = 512, 10 * time.Second
+		f := newEmptyFixture(t, createMemoryVolume, rangeCount)
+		f.excludeTarget()
+		f.flushTogether(rangeCount, 3)
+		newTreeStore := f.NewTreeStore
+		f.NewTreeStore = func(objects objectstore.Store) TreeStore { return slowWalker{newTreeStore(objects), walkDuration} }
+		startTime := time.Now()
+		f.measureJoin()
+		var err error
+		if elapsed := time.Since(startTime); elapsed > 2*walkDuration {
+			err = fmt.Errorf("the join of one flush took %v", elapsed)
+		}
+		expectedfailure.RequireFailure(t, err, "the join of one flush took")
 	})
 }
 

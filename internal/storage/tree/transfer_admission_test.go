@@ -50,3 +50,17 @@ func TestBackupWalksUndoLogsOnlyInAdmittedTasks(t *testing.T) {
 	require.Positive(t, objects.admittedCount.Load())
 	require.Zero(t, objects.otherCount.Load())
 }
+
+func TestVerificationReadsOnlyInAdmittedTasks(t *testing.T) {
+	r := newTestRange(t, defaultShape)
+	for _, id := range testIDs {
+		r.write(id, makeRamp(0, 10))
+	}
+	r.flushDeferring()
+	ctx := admission.WithController(t.Context(), admission.NewController(task.System, 1))
+	objects, result := &admissionCountingStore{Store: r.objects}, new(Verification)
+	require.NoError(t, NewStore(objects, 0).VerifyRange(ctx, 7, r.state.Root, result))
+	require.EqualValues(t, 10*len(testIDs), result.PointCount)
+	require.Positive(t, objects.admittedCount.Load())
+	require.Zero(t, objects.otherCount.Load())
+}

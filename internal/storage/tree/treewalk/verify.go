@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/multirun"
 	"github.com/phasordb/phasordb/internal/storage/rollup"
 	"github.com/phasordb/phasordb/internal/storage/summary"
@@ -37,6 +38,11 @@ type Verification struct {
 // It checks checksums, and that every summary matches the
 // data below it. It returns an error only if the check itself cannot proceed.
 func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot []byte, result *Verification) error {
+	// Without admission, the checks of many small streams occupy every processor, and the node is sealed as silent.
+	return admission.RunInClass(ctx, admission.Maintenance, func(ctx context.Context) error { return s.verifyRoot(ctx, rangeIndex, encodedRoot, result) })
+}
+
+func (s *Walker) verifyRoot(ctx context.Context, rangeIndex uint32, encodedRoot []byte, result *Verification) error {
 	if result.ReachableBytes == nil {
 		result.ReachableBytes = map[string]int64{}
 	}
@@ -207,6 +213,9 @@ func (v *verifier) isOmitted(subtree *treeformat.Entry, base []treeformat.Entry)
 func (v *verifier) verifyEntries(entries, base []treeformat.Entry) error {
 	if len(entries) == 0 {
 		return nil
+	}
+	if err := admission.Yield(v.loader.Ctx); err != nil {
+		return err
 	}
 	base, err := v.walk.expandBase(entries, base)
 	if err != nil {
