@@ -69,7 +69,7 @@ func (x FilterResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FilterResult_Status.Descriptor instead.
 func (FilterResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18, 0}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // One group commit of a node.
@@ -1344,6 +1344,8 @@ type SliceFilter struct {
 	// Concatenated 16-byte IDs. With a stream, they are selected too, in one interval and one max_bytes.
 	// Without one, only they are selected. Release 0.5.0 ignores them.
 	ListedStreams []byte `protobuf:"bytes,8,opt,name=listed_streams,json=listedStreams,proto3" json:"listed_streams,omitempty"`
+	// Further pending slices of the journal, for FilterResult.empty_slices. Release 0.5.0 ignores them.
+	ProbedSlices  []*ProbedSlice `protobuf:"bytes,9,rep,name=probed_slices,json=probedSlices,proto3" json:"probed_slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,20 +1436,89 @@ func (x *SliceFilter) GetListedStreams() []byte {
 	return nil
 }
 
+func (x *SliceFilter) GetProbedSlices() []*ProbedSlice {
+	if x != nil {
+		return x.ProbedSlices
+	}
+	return nil
+}
+
+// The unflushed part of a slice that was pending at ReadSliceRequest.revision.
+type ProbedSlice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Span          *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbedSlice) Reset() {
+	*x = ProbedSlice{}
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbedSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbedSlice) ProtoMessage() {}
+
+func (x *ProbedSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbedSlice.ProtoReflect.Descriptor instead.
+func (*ProbedSlice) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProbedSlice) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *ProbedSlice) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ProbedSlice) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
 type FilterResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Status   FilterResult_Status    `protobuf:"varint,1,opt,name=status,proto3,enum=phasordb.v1.FilterResult_Status" json:"status,omitempty"`
 	Interval *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"` // The blocks have every mutation of these timestamps.
 	// If not empty, the blocks omit the streams from this ID on.
-	NextStream       []byte `protobuf:"bytes,3,opt,name=next_stream,json=nextStream,proto3" json:"next_stream,omitempty"`
-	HasListedStreams bool   `protobuf:"varint,4,opt,name=has_listed_streams,json=hasListedStreams,proto3" json:"has_listed_streams,omitempty"` // The replica has selected the points of SliceFilter.listed_streams.
+	NextStream       []byte   `protobuf:"bytes,3,opt,name=next_stream,json=nextStream,proto3" json:"next_stream,omitempty"`
+	HasListedStreams bool     `protobuf:"varint,4,opt,name=has_listed_streams,json=hasListedStreams,proto3" json:"has_listed_streams,omitempty"` // The replica has selected the points of SliceFilter.listed_streams.
+	EmptySlices      []uint32 `protobuf:"varint,5,rep,packed,name=empty_slices,json=emptySlices,proto3" json:"empty_slices,omitempty"`           // The indexes of SliceFilter.probed_slices that certainly have no record.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FilterResult) Reset() {
 	*x = FilterResult{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1530,7 @@ func (x *FilterResult) String() string {
 func (*FilterResult) ProtoMessage() {}
 
 func (x *FilterResult) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1543,7 @@ func (x *FilterResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterResult.ProtoReflect.Descriptor instead.
 func (*FilterResult) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FilterResult) GetStatus() FilterResult_Status {
@@ -1503,6 +1574,13 @@ func (x *FilterResult) GetHasListedStreams() bool {
 	return false
 }
 
+func (x *FilterResult) GetEmptySlices() []uint32 {
+	if x != nil {
+		return x.EmptySlices
+	}
+	return nil
+}
+
 type ReadSliceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"` // Continues the span of the previous response.
@@ -1520,7 +1598,7 @@ type ReadSliceResponse struct {
 
 func (x *ReadSliceResponse) Reset() {
 	*x = ReadSliceResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1610,7 @@ func (x *ReadSliceResponse) String() string {
 func (*ReadSliceResponse) ProtoMessage() {}
 
 func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1623,7 @@ func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceResponse.ProtoReflect.Descriptor instead.
 func (*ReadSliceResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadSliceResponse) GetSpan() *Span {
@@ -1611,7 +1689,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1701,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1714,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchRequest) GetJournal() uint64 {
@@ -1683,7 +1761,7 @@ type WatchWritersRequest struct {
 
 func (x *WatchWritersRequest) Reset() {
 	*x = WatchWritersRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1773,7 @@ func (x *WatchWritersRequest) String() string {
 func (*WatchWritersRequest) ProtoMessage() {}
 
 func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1786,7 @@ func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersRequest.ProtoReflect.Descriptor instead.
 func (*WatchWritersRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchWritersRequest) GetTarget() *ReplicaTarget {
@@ -1732,7 +1810,7 @@ type WatchWritersResponse struct {
 
 func (x *WatchWritersResponse) Reset() {
 	*x = WatchWritersResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1822,7 @@ func (x *WatchWritersResponse) String() string {
 func (*WatchWritersResponse) ProtoMessage() {}
 
 func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1835,7 @@ func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersResponse.ProtoReflect.Descriptor instead.
 func (*WatchWritersResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchWritersResponse) GetAlive() []uint64 {
@@ -1818,7 +1896,7 @@ type WriterLag struct {
 
 func (x *WriterLag) Reset() {
 	*x = WriterLag{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1908,7 @@ func (x *WriterLag) String() string {
 func (*WriterLag) ProtoMessage() {}
 
 func (x *WriterLag) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1921,7 @@ func (x *WriterLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterLag.ProtoReflect.Descriptor instead.
 func (*WriterLag) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriterLag) GetJournal() uint64 {
@@ -1903,7 +1981,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1993,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2006,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
 }
 
 type AttestResponse struct {
@@ -1940,7 +2018,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2030,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2043,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1985,7 +2063,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2075,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2088,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -2040,7 +2118,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2130,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2143,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{27}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -2119,7 +2197,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2209,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2222,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{28}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -2216,7 +2294,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2306,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2319,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{29}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -2286,7 +2364,7 @@ type AppendRequest_Open struct {
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2376,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2556,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
 	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\x120\n" +
 	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\x12\x1b\n" +
-	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xa6\x02\n" +
+	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xe5\x02\n" +
 	"\vSliceFilter\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1b\n" +
@@ -2489,13 +2567,19 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\ffirst_stream\x18\x06 \x01(\fR\vfirstStream\x12\x1f\n" +
 	"\vlast_stream\x18\a \x01(\fR\n" +
 	"lastStream\x12%\n" +
-	"\x0elisted_streams\x18\b \x01(\fR\rlistedStreams\"\x94\x02\n" +
+	"\x0elisted_streams\x18\b \x01(\fR\rlistedStreams\x12=\n" +
+	"\rprobed_slices\x18\t \x03(\v2\x18.phasordb.v1.ProbedSliceR\fprobedSlices\"`\n" +
+	"\vProbedSlice\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
+	"\x04span\x18\x03 \x01(\v2\x11.phasordb.v1.SpanR\x04span\"\xb7\x02\n" +
 	"\fFilterResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .phasordb.v1.FilterResult.StatusR\x06status\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1f\n" +
 	"\vnext_stream\x18\x03 \x01(\fR\n" +
 	"nextStream\x12,\n" +
-	"\x12has_listed_streams\x18\x04 \x01(\bR\x10hasListedStreams\"H\n" +
+	"\x12has_listed_streams\x18\x04 \x01(\bR\x10hasListedStreams\x12!\n" +
+	"\fempty_slices\x18\x05 \x03(\rR\vemptySlices\"H\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_COMPLETE\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_RELEASED\x10\x01\x12\x14\n" +
@@ -2583,7 +2667,7 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_phasordb_v1_journal_proto_goTypes = []any{
 	(FilterResult_Status)(0),        // 0: phasordb.v1.FilterResult.Status
 	(*Record)(nil),                  // 1: phasordb.v1.Record
@@ -2604,28 +2688,29 @@ var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*StoreTailResponse)(nil),       // 16: phasordb.v1.StoreTailResponse
 	(*ReadSliceRequest)(nil),        // 17: phasordb.v1.ReadSliceRequest
 	(*SliceFilter)(nil),             // 18: phasordb.v1.SliceFilter
-	(*FilterResult)(nil),            // 19: phasordb.v1.FilterResult
-	(*ReadSliceResponse)(nil),       // 20: phasordb.v1.ReadSliceResponse
-	(*FetchRequest)(nil),            // 21: phasordb.v1.FetchRequest
-	(*WatchWritersRequest)(nil),     // 22: phasordb.v1.WatchWritersRequest
-	(*WatchWritersResponse)(nil),    // 23: phasordb.v1.WatchWritersResponse
-	(*WriterLag)(nil),               // 24: phasordb.v1.WriterLag
-	(*AttestRequest)(nil),           // 25: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 26: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 27: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 28: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 29: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 30: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 31: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 32: phasordb.v1.Layout
-	(*Mutation)(nil),                // 33: phasordb.v1.Mutation
-	(*Interval)(nil),                // 34: phasordb.v1.Interval
-	(*ProgramVersion)(nil),          // 35: phasordb.v1.ProgramVersion
+	(*ProbedSlice)(nil),             // 19: phasordb.v1.ProbedSlice
+	(*FilterResult)(nil),            // 20: phasordb.v1.FilterResult
+	(*ReadSliceResponse)(nil),       // 21: phasordb.v1.ReadSliceResponse
+	(*FetchRequest)(nil),            // 22: phasordb.v1.FetchRequest
+	(*WatchWritersRequest)(nil),     // 23: phasordb.v1.WatchWritersRequest
+	(*WatchWritersResponse)(nil),    // 24: phasordb.v1.WatchWritersResponse
+	(*WriterLag)(nil),               // 25: phasordb.v1.WriterLag
+	(*AttestRequest)(nil),           // 26: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 27: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 28: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 29: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 30: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 31: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 32: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 33: phasordb.v1.Layout
+	(*Mutation)(nil),                // 34: phasordb.v1.Mutation
+	(*Interval)(nil),                // 35: phasordb.v1.Interval
+	(*ProgramVersion)(nil),          // 36: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	32, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	33, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	31, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	33, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	34, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	32, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	1,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
 	5,  // 4: phasordb.v1.AppendRequest.health:type_name -> phasordb.v1.NodeHealth
 	6,  // 5: phasordb.v1.NodeHealth.peer_lags:type_name -> phasordb.v1.PeerLag
@@ -2640,42 +2725,44 @@ var file_phasordb_v1_journal_proto_depIdxs = []int32{
 	10, // 14: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
 	3,  // 15: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
 	18, // 16: phasordb.v1.ReadSliceRequest.filter:type_name -> phasordb.v1.SliceFilter
-	34, // 17: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
-	0,  // 18: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
-	34, // 19: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
-	10, // 20: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
-	19, // 21: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
-	10, // 22: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
-	3,  // 23: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	3,  // 24: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	24, // 25: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
-	5,  // 26: phasordb.v1.WriterLag.health:type_name -> phasordb.v1.NodeHealth
-	3,  // 27: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	9,  // 28: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	29, // 29: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	35, // 30: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
-	30, // 31: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	10, // 32: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	3,  // 33: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	13, // 34: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	15, // 35: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	17, // 36: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	21, // 37: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	22, // 38: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	25, // 39: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	27, // 40: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	14, // 41: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	16, // 42: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	20, // 43: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	11, // 44: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
-	23, // 45: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	26, // 46: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	28, // 47: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	41, // [41:48] is the sub-list for method output_type
-	34, // [34:41] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	35, // 17: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
+	19, // 18: phasordb.v1.SliceFilter.probed_slices:type_name -> phasordb.v1.ProbedSlice
+	10, // 19: phasordb.v1.ProbedSlice.span:type_name -> phasordb.v1.Span
+	0,  // 20: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
+	35, // 21: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
+	10, // 22: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
+	20, // 23: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
+	10, // 24: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
+	3,  // 25: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	3,  // 26: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	25, // 27: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
+	5,  // 28: phasordb.v1.WriterLag.health:type_name -> phasordb.v1.NodeHealth
+	3,  // 29: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	9,  // 30: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	30, // 31: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	36, // 32: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
+	31, // 33: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	10, // 34: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	3,  // 35: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	13, // 36: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	15, // 37: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	17, // 38: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	22, // 39: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	23, // 40: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	26, // 41: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	28, // 42: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	14, // 43: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	16, // 44: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	21, // 45: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	11, // 46: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
+	24, // 47: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	27, // 48: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	29, // 49: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	43, // [43:50] is the sub-list for method output_type
+	36, // [36:43] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -2691,7 +2778,7 @@ func file_phasordb_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

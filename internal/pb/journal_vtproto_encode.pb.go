@@ -885,6 +885,26 @@ func (m *FilterResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EmptySlices) > 0 {
+		var pksize2 int
+		for _, num := range m.EmptySlices {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.EmptySlices {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.HasListedStreams {
 		i--
 		if m.HasListedStreams {
@@ -1533,6 +1553,13 @@ func (m *FilterResult) SizeVT() (n int) {
 	}
 	if m.HasListedStreams {
 		n += 2
+	}
+	if len(m.EmptySlices) > 0 {
+		l = 0
+		for _, e := range m.EmptySlices {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n

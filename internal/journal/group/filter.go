@@ -44,7 +44,7 @@ func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, base *cl
 	deltas, interval = map[series.StreamID][]memtable.Delta{}, filter.Interval
 	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
 		cursor := protocol.NewSliceCursor(base)
-		if cursor.IsDone() {
+		if r.isEmpty(base) {
 			continue
 		}
 		cursor.Filter = &pb.SliceFilter{
@@ -88,7 +88,11 @@ func (r *SliceReader) ReadIdentities(ctx context.Context, state *cluster.State, 
 	}
 	deltas := map[series.StreamID][]memtable.Delta{}
 	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
-		for pageStart := first[:]; len(pageStart) > 0 && !protocol.NewSliceCursor(base).IsDone(); {
+		if r.isEmpty(base) {
+			continue
+		}
+		hasStream := false
+		for pageStart := first[:]; len(pageStart) > 0; {
 			cursor := protocol.NewSliceCursor(base)
 			cursor.Filter = &pb.SliceFilter{FirstStream: pageStart, LastStream: last[:], ListedStreams: listed}
 			response, err := r.filterSlice(ctx, state, cursor)
@@ -97,6 +101,7 @@ func (r *SliceReader) ReadIdentities(ctx context.Context, state *cluster.State, 
 			}
 			for _, block := range response.Blocks {
 				err := segment.VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
+					hasStream = true
 					if bytes.Compare(pageStart, id[:]) <= 0 && bytes.Compare(id[:], last[:]) <= 0 { // A replica of release 0.5.0 sends all streams.
 						deltas[id] = append(deltas[id], delta)
 					}
@@ -106,6 +111,9 @@ func (r *SliceReader) ReadIdentities(ctx context.Context, state *cluster.State, 
 				}
 			}
 			pageStart = response.FilterResult.NextStream
+		}
+		if !hasStream && len(ids) == 0 {
+			r.probeOtherSlices(ctx, state, base)
 		}
 	}
 	return deltas, nil

@@ -2,7 +2,6 @@ package group
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestFilterAcceptsNoAnswerOfAReplicaThatIgnoresIt(t *testing.T) {
@@ -67,11 +65,15 @@ type emptyReplica struct {
 
 func (r emptyReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
 	r.requestCount.Add(1)
-	return send(&pb.ReadSliceResponse{Span: request.Span, FilterResult: new(pb.FilterResult)})
+	result := new(pb.FilterResult)
+	for index := range request.Filter.GetProbedSlices() {
+		result.EmptySlices = append(result.EmptySlices, uint32(index))
+	}
+	return send(&pb.ReadSliceResponse{Span: request.Span, FilterResult: result})
 }
 
-func TestKnownIssueEachEmptySliceCostsARequest(t *testing.T) {
-	const rangeCount, check = 1024, "the requests follow the ranges and not the records"
+func TestEmptySlicesOfAJournalShareARequest(t *testing.T) {
+	const rangeCount = 1024
 	var requestCount atomic.Int64
 	state := (&delayedGroup{delaysMs: make([][]time.Duration, 1)}).makeState()
 	reader := NewSliceReader(Client{Scheduler: task.System, Network: singleReplicaNetwork{replica: emptyReplica{requestCount: &requestCount}}})
@@ -85,9 +87,10 @@ func TestKnownIssueEachEmptySliceCostsARequest(t *testing.T) {
 		_, err := reader.ReadIdentities(t.Context(), state, record, nil)
 		require.NoError(t, err)
 	}
-	var err error
-	if requestCount.Load() > rangeCount/16 {
-		err = fmt.Errorf("%s: requestCount=%d", check, requestCount.Load())
+	for _, record := range state.Ranges {
+		last, err := reader.Read(t.Context(), state, record, 1, nil)
+		require.NoError(t, err)
+		require.Equal(t, record.Pending[0].End, last)
 	}
-	expectedfailure.RequireFailure(t, err, check)
+	require.Equal(t, int64(2), requestCount.Load())
 }

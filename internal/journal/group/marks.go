@@ -13,7 +13,7 @@ import (
 // ReadMarks returns the marks of the first pending slice of base.
 func (r *SliceReader) ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) (dedup.Table, error) {
 	cursor := protocol.NewSliceCursor(base)
-	if cursor.IsDone() {
+	if r.isEmpty(base) {
 		return dedup.Table{}, nil
 	}
 	cursor.Filter = &pb.SliceFilter{SelectsMarks: true}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -34,11 +35,12 @@ type SliceReader struct {
 	failedAt           map[cluster.ReplicaID]time.Time
 	raisedHedgeDelay   time.Duration
 	hedgeDelayRaisedAt time.Time
+	empty              emptySlices
 }
 
 // NewSliceReader returns a reader.
 func NewSliceReader(client Client) *SliceReader {
-	return &SliceReader{client: client, failedAt: map[cluster.ReplicaID]time.Time{}}
+	return &SliceReader{client: client, failedAt: map[cluster.ReplicaID]time.Time{}, empty: emptySlices{spans: map[sliceKey]span.Span{}}}
 }
 
 // Read passes the responses for the first pending slice of base to visit, in
@@ -47,9 +49,20 @@ func NewSliceReader(client Client) *SliceReader {
 func (r *SliceReader) Read(ctx context.Context, state *cluster.State, base *cluster.Range, maxBytes int64,
 	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
 ) (last uint64, err error) {
+	if r.isEmpty(base) {
+		return max(base.Flushed.Sequence, base.Pending[0].End), nil
+	}
 	cursor := protocol.NewSliceCursor(base)
 	cursor.RemainingBytes = maxBytes
-	return r.readSlice(ctx, state, cursor, visit)
+	hasBlock := false
+	last, err = r.readSlice(ctx, state, cursor, func(response *pb.ReadSliceResponse) bool {
+		hasBlock = hasBlock || len(response.Blocks)+len(response.BlockPart) > 0
+		return visit(response)
+	})
+	if err == nil && !hasBlock && last == base.Pending[0].End {
+		r.probeOtherSlices(ctx, state, base)
+	}
+	return last, err
 }
 
 func (r *SliceReader) readSlice(ctx context.Context, state *cluster.State, start *protocol.SliceCursor,

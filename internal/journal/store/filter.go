@@ -96,6 +96,7 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 	switch {
 	case err == nil:
 		response.Blocks, response.FilterResult = filter.GetResult()
+		response.FilterResult.EmptySlices = s.findEmptySlices(ctx, read.journal, request.Filter.ProbedSlices)
 	case errors.Is(err, errReleased):
 		result.Status = pb.FilterResult_STATUS_RELEASED
 	case errors.Is(err, segment.ErrResultTooLarge):
