@@ -29,7 +29,7 @@ const (
 	PlacementRole_PLACEMENT_ROLE_STANDBY          PlacementRole = 1 // Its site is far from a majority of its journal group.
 	PlacementRole_PLACEMENT_ROLE_LATE             PlacementRole = 2 // It owns none, and has been excluded for a long time.
 	PlacementRole_PLACEMENT_ROLE_RECOVERING       PlacementRole = 3 // Its site has returned, and is not yet stable.
-	PlacementRole_PLACEMENT_ROLE_GROUP_OVERLOADED PlacementRole = 4 // Its journal group has recently fallen behind, or was full.
+	PlacementRole_PLACEMENT_ROLE_GROUP_OVERLOADED PlacementRole = 4 // Its journal group has recently fallen behind.
 )
 
 // Enum value maps for PlacementRole.

@@ -96,10 +96,12 @@ func TestScenarioGroupWithASlowMinorityKeepsItsRanges(t *testing.T) {
 	})
 }
 
-// The quota of one group lasts for less time than a flush takes.
-func TestScenarioFullGroupShedsItsLoad(t *testing.T) {
-	const duration, maxStall = 30 * time.Second, 8 * time.Second
-	runGroupScript(t, func(c *Cluster) {
+// The quota of one group lasts for less time than a flush takes. The others have room.
+func TestScenarioSmallQuotaOfOneGroupStallsNoWrites(t *testing.T) {
+	t.Parallel()
+	const check, duration, maxStall = "writes use the groups that have room", 30 * time.Second, 8 * time.Second
+	expectedfailure.RequireFailure(t, findScriptViolation(makeGroupSettings(), func(c *Cluster) {
+		c.waitUntilPlacementSettles()
 		c.Settings.Replica.QuotaBytes = 100 << 10
 		for _, replica := range c.Replicas[:c.Settings.GroupSize] {
 			replica.Crash(100 * ms)
@@ -110,10 +112,9 @@ func TestScenarioFullGroupShedsItsLoad(t *testing.T) {
 		}
 		start := c.Now()
 		c.Sleep(duration)
-		stall := c.GetMaxWriteLatency(start)
-		t.Logf("stall=%v seals=%d", stall, c.counts["sealed journals"])
-		if stall > maxStall {
-			c.Fail("a full group sheds its load", "stall=%v, expected at most %v", stall, maxStall)
+		if stall := c.GetMaxWriteLatency(start); stall > maxStall {
+			c.Fail(check, "stall=%v, expected at most %v", stall, maxStall)
 		}
-	})
+		c.loop.Stop()
+	}), check)
 }

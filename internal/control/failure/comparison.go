@@ -121,9 +121,12 @@ func (g *group) getTypicalLags(lags typicalLags, references []*node) (peaks, pre
 // compareGroup updates the verdicts of the nodes of g.
 func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.Duration) {
 	// The rate of a slow node is below its load, so each takeover costs at least that of the median node.
-	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), func(n *node) int64 { return n.bytesPerSecond.getSustained() }))
+	lacksPauses, getRate := d.lacksPauses(g), func(n *node) int64 { return n.bytesPerSecond.getSustained() }
+	if lacksPauses { // The sustained rates are zero for the first 2 s.
+		getRate = func(n *node) int64 { return n.bytesPerSecond.getPeak() }
+	}
+	cost := estimateTakeoverCost(getLowerMedian(selectOwners(g.nodes), getRate))
 	addedCost := cost - takeoverCost + time.Duration(max(len(d.nodes)-baseCostNodeCount, 0))*costPerNode
-	lacksPauses := d.lacksPauses(g)
 	for _, n := range g.nodes {
 		n.pauseAllowance = n.host.computePauseAllowance(d.sharedPause, addedCost+n.distances.timing.GetHandoffTime(), lacksPauses)
 	}
@@ -150,7 +153,7 @@ func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed time.
 			busyAllowance = busyTolerance
 		}
 		allowance, nodeCost := g.recoveryAllowance+busyAllowance+n.pauseAllowance, max(cost, estimateTakeoverCost(n.bytesPerSecond.getSustained()))
-		if n.remainingBacklogTime = max(n.remainingBacklogTime-elapsed, 0); n.remainingBacklogTime > 0 {
+		if n.remainingBacklogTime = max(n.remainingBacklogTime-elapsed, 0); n.remainingBacklogTime > 0 || lacksPauses {
 			allowance += backlogCostFactor * (nodeCost - takeoverCost)
 		}
 		for measured := range pathCount {

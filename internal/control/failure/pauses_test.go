@@ -182,3 +182,14 @@ func TestBacklogOfReceivedRangesSealsNoNodeUnderHeavyLoad(t *testing.T) {
 	require.Equal(t, journalIDs{1}, observeCommitLag(8<<20, backlogTime), "the backlog has drained")
 	require.Equal(t, journalIDs{1}, observeCommitLag(400<<10, time.Second), "a light load")
 }
+
+func TestRestartedCoordinatorSealsNoLoadedNodeForABacklogThatItHasNotSeenBegin(t *testing.T) {
+	f := newTestFleet(16)
+	f.Detector, f.replicaUptime = Detector{}, time.Hour
+	sealed, _ := f.observeFor(5*time.Second, func(lag *pb.WriterLag, _ int, _ time.Duration) {
+		if lag.BytesPerSecond = 8 << 20; lag.Journal == 1 {
+			lag.Health.CommitLag = int64(time.Second)
+		}
+	})
+	require.Empty(t, sealed)
+}

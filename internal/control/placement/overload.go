@@ -12,28 +12,24 @@ import (
 
 // journal/decisions/overloaded-groups.md has the measurements.
 const (
-	// A group is overloaded once it has been slow or full for overloadTime.
-	overloadTime = 2 * time.Second
-	// It is slow while its commits wait for minSlowCommitLag, the writes of one of its nodes are behind by minBacklogAge,
-	// and those catch up by less than minCatchUpRate seconds in each second.
+	// A group is overloaded once its commits have waited for minSlowCommitLag throughout overloadTime, if the writes of one
+	// of its nodes are behind by minBacklogAge, and catch up by less than minCatchUpRate seconds in each second.
+	overloadTime     = 2 * time.Second
 	minSlowCommitLag = 50 * time.Millisecond
 	minBacklogAge    = 500 * time.Millisecond
 	minCatchUpRate   = 0.25
 	// The commits of a group that receives its load wait for less than 1/targetLagDivisor of its own.
 	targetLagDivisor = 3
-	// That group is below maxSlowTargetUtilization, which is high because the replays of a lost site hold the space of all groups.
-	maxSlowTargetUtilization = 0.8
+	// MaxMoveUtilization is the part of a journal's quota above which a move must not add a replay in a hurry. A range
+	// that replays cannot flush, so it holds all segments of its new owner, and the replay competes with the flushes that free space.
+	MaxMoveUtilization = 0.7
+	// From about minFullUtilization on, nodes refuse writes, which explains a backlog.
+	minFullUtilization = 0.85
 	// Each observation has a weight of 1/lagSmoothingDivisor in the commit lag.
 	lagSmoothingDivisor = 3
-	// It is full from just below the utilization at which nodes refuse writes. A group that receives its load is below maxFullTargetUtilization.
-	minFullUtilization       = 0.85
-	maxFullTargetUtilization = 0.7
-	// Each flush interrupts that, so the time for which it was full decays slowly.
-	fullDecayDivisor = 8
 	// A handoff needs a commit, so it is useless in a group that has made none for maxWriteStall, and for half of its commit lag.
 	maxWriteStall = time.Second
 	// A slow group sheds the fraction of its load that it does not accept, and backlogShedFraction more, so that its backlog drains.
-	// A full one sheds maxShedFraction.
 	backlogShedFraction = 0.2
 	maxShedFraction     = 0.6
 	// It sheds at most maxFractionPerTarget for each group with room, which might otherwise be the next to fall behind.
@@ -45,14 +41,16 @@ const (
 
 // Overload is a journal group that must shed a fraction of its load.
 type Overload struct {
-	Group, Reason string
-	Fraction      float64
+	Group    string
+	Fraction float64
 	// Targets are the groups that have room for it.
 	Targets map[string]bool
 }
 
 // OverloadTracker finds the journal groups that do not accept their load, while others have room. A group is as slow as the
 // slowest replica of its fastest majority, and the failure detector compares nodes only within a group. The zero value is ready.
+//
+// A full quota is no overload: it is full because flushes or replays are slow, and each move would add a replay.
 //
 // Invariant: at most half of the groups are restricted, so a load that is too high for any group stops moving.
 type OverloadTracker struct {
@@ -65,9 +63,6 @@ type groupHistory struct {
 	commitLag time.Duration
 	// slowSamples has the observations since the commits became slow. Only the first is older than overloadTime.
 	slowSamples []backlogSample
-	// fullTime is the time for which the group was full, less 1/fullDecayDivisor of the other time. observedAt is its last update.
-	fullTime   time.Duration
-	observedAt time.Time
 }
 
 // backlogSample has the mean and the maximum of the times by which the writes of a group's nodes are behind.
@@ -83,7 +78,7 @@ type groupLoad struct {
 	// backlogSum and maxBacklog are of the waits in the producers of its owners.
 	backlogSum, maxBacklog time.Duration
 
-	ownerCount, stalledCount, failingCount int
+	ownerCount, stalledCount int
 }
 
 // makeSample adds the wait for a commit to that in the producers. At a low rate, flow control admits the whole backlog.
@@ -114,9 +109,6 @@ func sumGroupLoads(state *cluster.State, statuses map[cluster.JournalID]*pb.Node
 		if status.WriteStallMs >= max(maxWriteStall, load.commitLag/2).Milliseconds() {
 			load.stalledCount++
 		}
-		if isStoreFailing(status) {
-			load.failingCount++
-		}
 	}
 	return loads
 }
@@ -135,35 +127,25 @@ func (t *OverloadTracker) Observe(
 	}
 	for _, group := range slices.Sorted(maps.Keys(t.groups)) {
 		history, load := t.groups[group], cmp.Or(loads[group], &groupLoad{})
-		overload := history.findOverload(now, load)
+		overload := Overload{Fraction: history.computeShedFraction(now, load)}
 		if overload.Fraction > 0 && (history.restriction.isActive || 2*(len(t.GetRestricted())+1) <= len(loads)) {
 			overload.Group, overload.Targets = group, t.findTargets(loads, history)
 			overload.Fraction = min(overload.Fraction, maxFractionPerTarget*float64(len(overload.Targets)))
 		}
 		history.restriction.update(now, len(overload.Targets) > 0, minOverloadRestriction, maxOverloadRestriction)
 		if len(overload.Targets) > 0 {
-			history.slowSamples, history.fullTime = nil, 0
+			history.slowSamples = nil
 			overloads = append(overloads, overload)
 		}
 	}
 	return overloads
 }
 
-// findOverload sets only the reason and the fraction. The latter is zero if the group accepts its load.
-func (h *groupHistory) findOverload(now time.Time, load *groupLoad) (overload Overload) {
-	// If the flushes fail, a successor could not replay either.
-	isFull := load.utilization >= minFullUtilization && 2*load.failingCount < load.ownerCount && !load.isStalled()
-	if elapsed := min(now.Sub(h.observedAt).Abs(), overloadTime/2); isFull {
-		h.fullTime = min(h.fullTime+elapsed, overloadTime)
-	} else {
-		h.fullTime = max(h.fullTime-elapsed/fullDecayDivisor, 0)
-	}
-	if h.observedAt = now; h.fullTime == overloadTime {
-		overload = Overload{Reason: "its journal quota is full", Fraction: maxShedFraction}
-	}
-	if h.commitLag < minSlowCommitLag || load.isStalled() {
+// computeShedFraction returns zero if the group accepts its load.
+func (h *groupHistory) computeShedFraction(now time.Time, load *groupLoad) float64 {
+	if h.commitLag < minSlowCommitLag || load.isStalled() || load.utilization >= minFullUtilization {
 		h.slowSamples = nil
-		return overload
+		return 0
 	}
 	last := load.makeSample(now)
 	h.slowSamples = append(h.slowSamples, last)
@@ -173,21 +155,17 @@ func (h *groupHistory) findOverload(now time.Time, load *groupLoad) (overload Ov
 	first := h.slowSamples[0]
 	slowTime := now.Sub(first.time)
 	if slowTime < overloadTime || last.maxAge < minBacklogAge || float64(first.maxAge-last.maxAge) >= minCatchUpRate*float64(slowTime) {
-		return overload
+		return 0
 	}
 	// The age of a backlog grows by the fraction of the load that is not accepted.
-	fraction := min(float64(max(last.meanAge-first.meanAge, 0))/float64(slowTime)+backlogShedFraction, maxShedFraction)
-	return Overload{Reason: "its commits are slow, and its writes fall behind", Fraction: max(fraction, overload.Fraction)}
+	return min(float64(max(last.meanAge-first.meanAge, 0))/float64(slowTime)+backlogShedFraction, maxShedFraction)
 }
 
 func (t *OverloadTracker) findTargets(loads map[string]*groupLoad, source *groupHistory) map[string]bool {
-	targets, maxLag, maxUtilization := map[string]bool{}, source.commitLag/targetLagDivisor, maxSlowTargetUtilization
-	if source.fullTime == overloadTime {
-		maxLag, maxUtilization = max(maxLag, minSlowCommitLag), maxFullTargetUtilization
-	}
+	targets, maxLag := map[string]bool{}, source.commitLag/targetLagDivisor
 	for group, load := range loads {
 		target := t.groups[group]
-		if target != source && target.commitLag < maxLag && load.utilization < maxUtilization && !target.restriction.isActive {
+		if target != source && target.commitLag < maxLag && load.utilization < MaxMoveUtilization && !target.restriction.isActive {
 			targets[group] = true
 		}
 	}
@@ -207,6 +185,7 @@ func (t *OverloadTracker) GetRestricted() map[string]bool {
 
 // ShedLoad returns the handoffs that end overload, by source node. They empty whole nodes, because the replicas
 // rewrite all ranges of a journal to serve the replay of any. Those that are behind come first, and then those with the shortest replays.
+// A range that is still replaying stays, because its next owner would also have to replay all writes since its last move.
 func (p Planner) ShedLoad(state *cluster.State, overload Overload, statuses map[cluster.JournalID]*pb.NodeStatus) map[cluster.JournalID][]cluster.Move {
 	plan := p.newPlan(state)
 	plan.candidates = slices.DeleteFunc(plan.candidates, func(c *candidate) bool { return !overload.Targets[c.group] })
@@ -221,8 +200,10 @@ func (p Planner) ShedLoad(state *cluster.State, overload Overload, statuses map[
 	var remainingWeight float64
 	for _, r := range state.Ranges {
 		if source := byID[r.Owner]; source != nil {
-			plan.add(source, r)
 			remainingWeight += overload.Fraction * plan.weights[r.Index]
+			if len(r.Pending) == 0 {
+				plan.add(source, r)
+			}
 		}
 	}
 	getReplayCost := func(c *candidate) float64 { return float64(statuses[c.id].UnflushedJournalBytes) / max(c.weight, 1) }

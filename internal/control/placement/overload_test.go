@@ -58,16 +58,6 @@ func slowGroups(groupCount int, initialAge time.Duration, growth float64) groupC
 	}
 }
 
-func fillFirstGroup(change func(groupIndex int, status *pb.NodeStatus)) groupCondition {
-	return func(groupIndex int, _ time.Duration, status *pb.NodeStatus) time.Duration {
-		if groupIndex == 0 {
-			status.JournalUtilization = 0.88
-		}
-		change(groupIndex, status)
-		return 0
-	}
-}
-
 func TestGroupThatFallsBehindEmptiesTheNodesWithTheShortestReplays(t *testing.T) {
 	f := newOverloadFixture()
 	overloads := f.observeFor(overloadTime+time.Second, slowGroups(1, 200*time.Millisecond, 0.1))
@@ -87,19 +77,25 @@ func TestGroupThatFallsBehindEmptiesTheNodesWithTheShortestReplays(t *testing.T)
 	}
 }
 
-func TestFullGroupShedsLoadOnlyToGroupsWithRoom(t *testing.T) {
-	overloads := newOverloadFixture().observeFor(overloadTime+time.Second, fillFirstGroup(func(groupIndex int, status *pb.NodeStatus) {
-		if groupIndex == 1 {
-			status.JournalUtilization = 0.75
-		}
-	}))
+func TestSlowGroupKeepsTheRangesThatAreReplaying(t *testing.T) {
+	f := newOverloadFixture()
+	for index := 0; index < len(f.state.Ranges); index += 2 {
+		f.state.Ranges[index] = f.state.Ranges[index].Transfer(f.state.Ranges[index].Owner, 5)
+	}
+	overloads := f.observeFor(time.Minute, slowGroups(1, 0, 0.3))
 	require.Len(t, overloads, 1)
-	require.Equal(t, map[string]bool{"g2": true, "g3": true}, overloads[0].Targets)
+	handoffs := Planner{}.ShedLoad(f.state, overloads[0], f.statuses)
+	require.Len(t, handoffs, 5)
+	for _, moves := range handoffs {
+		for _, move := range moves {
+			require.Empty(t, f.state.Ranges[move.Range].Pending)
+		}
+	}
 }
 
 func TestSlowGroupShedsALimitedLoadToEachGroupThatIsNotNearlyFull(t *testing.T) {
 	overloads := newOverloadFixture().observeFor(time.Minute, func(groupIndex int, elapsed time.Duration, status *pb.NodeStatus) time.Duration {
-		status.JournalUtilization = []float64{0.5, 0.75, 0.82, 0.82}[groupIndex]
+		status.JournalUtilization = []float64{0.5, 0.65, 0.75, 0.75}[groupIndex]
 		return slowGroups(1, 0, 0.5)(groupIndex, elapsed, status)
 	})
 	require.Len(t, overloads, 1)
@@ -123,7 +119,12 @@ func TestGroupKeepsItsLoadIfAMoveWouldNotHelp(t *testing.T) {
 			status.WriteStallMs = elapsed.Milliseconds()
 			return elapsed
 		},
-		"the object store is down": fillFirstGroup(func(_ int, status *pb.NodeStatus) { status.FlushFailingMs = 1000 }),
+		"its quota is full": func(groupIndex int, elapsed time.Duration, status *pb.NodeStatus) time.Duration {
+			if groupIndex == 0 {
+				status.JournalUtilization = 0.9
+			}
+			return slowGroups(1, 0, 1)(groupIndex, elapsed, status)
+		},
 	} {
 		require.Empty(t, newOverloadFixture().observeFor(time.Minute, condition), name)
 	}
@@ -156,4 +157,17 @@ func TestTakeoverAvoidsAnOverloadedGroupUnlessFewOtherNodesRemain(t *testing.T) 
 	}
 	require.Zero(t, countReceivers(10))
 	require.Equal(t, 5, countReceivers(19))
+}
+
+func TestNodeThatIsBehindDoesNotLookLight(t *testing.T) {
+	var tracker RateTracker
+	start := time.Unix(1e9, 0)
+	observeRate := func(elapsed, backlog time.Duration, rate float32) float32 {
+		status := &pb.NodeStatus{Ranges: []uint32{0}, PointsPerSecond: []float32{rate}, BacklogMs: backlog.Milliseconds()}
+		return tracker.Observe(start.Add(elapsed), 1, map[cluster.JournalID]*pb.NodeStatus{1: status}).PointsPerSecond[0]
+	}
+	observeRate(0, 0, 3e6)
+	require.InDelta(t, 3e6, observeRate(10*time.Second, 5*time.Second, 1e6), 1)
+	require.InDelta(t, 3e6, observeRate(time.Minute, 0, 1e6), 1, "the lowest window is still that of the backlog")
+	require.InDelta(t, 1e6, observeRate(2*time.Minute, 0, 1e6), 1)
 }

@@ -23,6 +23,13 @@ const (
 	loadKnownTime = time.Second
 )
 
+// A node that is behind accepts less than its load, and its rates show that for rateMemoryTime.
+// They do not fall meanwhile, because it would otherwise look light, and receive the ranges of the next takeover.
+const (
+	minLimitingBacklog = time.Second
+	rateMemoryTime     = time.Minute
+)
+
 // RateTracker combines the rates that the nodes report. The zero value is ready.
 type RateTracker struct {
 	rates []float32
@@ -31,6 +38,8 @@ type RateTracker struct {
 	changedAt  time.Time
 	// consistentSince is zero unless the sum of the rates agrees with the recent rates.
 	consistentSince time.Time
+	// behindAt has the nodes that were behind within rateMemoryTime.
+	behindAt map[cluster.JournalID]time.Time
 }
 
 // Observe returns a Planner with the rates of statuses. It keeps the previous rate of a range whose owner reports none.
@@ -38,11 +47,15 @@ func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluste
 	planner := Planner{PointsPerSecond: make([]float32, rangeCount)}
 	copy(planner.PointsPerSecond, t.rates)
 	t.rates = planner.PointsPerSecond
+	t.recordBacklogs(now, statuses)
 	// The order matters, because two nodes can report a range that is moving.
 	for _, id := range slices.Sorted(maps.Keys(statuses)) {
 		planner.RecentPointsPerSecond += statuses[id].GetRecentPointsPerSecond()
+		_, wasBehind := t.behindAt[id]
 		for position, rate := range statuses[id].PointsPerSecond {
-			if rangeIndex := statuses[id].Ranges[position]; rate >= 0 {
+			if rangeIndex := statuses[id].Ranges[position]; rate >= 0 && wasBehind {
+				t.rates[rangeIndex] = max(rate, t.rates[rangeIndex])
+			} else if rate >= 0 {
 				t.rates[rangeIndex] = rate
 			} else if t.rates[rangeIndex] > 0 {
 				planner.HasStaleRates = true
@@ -57,4 +70,16 @@ func (t *RateTracker) Observe(now time.Time, rangeCount int, statuses map[cluste
 	}
 	planner.HasStaleRates = planner.HasStaleRates || now.Sub(t.changedAt).Abs() < rateSettleTime
 	return planner
+}
+
+func (t *RateTracker) recordBacklogs(now time.Time, statuses map[cluster.JournalID]*pb.NodeStatus) {
+	if t.behindAt == nil {
+		t.behindAt = map[cluster.JournalID]time.Time{}
+	}
+	for id, status := range statuses {
+		if getBacklog(status) >= minLimitingBacklog || status.WriteRefusal != "" {
+			t.behindAt[id] = now
+		}
+	}
+	maps.DeleteFunc(t.behindAt, func(_ cluster.JournalID, behindAt time.Time) bool { return now.Sub(behindAt).Abs() > rateMemoryTime })
 }

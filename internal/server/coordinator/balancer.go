@@ -119,7 +119,7 @@ func (b *balancer) shedLoad(ctx context.Context, overload placement.Overload, st
 	defer cancel()
 	state := b.store.Snapshot()
 	handoffs := b.getPlanner().ShedLoad(state, overload, statuses)
-	slog.Warn("moving ranges away from a journal group", "group", overload.Group, "reason", overload.Reason, "nodes", len(handoffs))
+	slog.Warn("moving ranges away from a journal group whose writes fall behind", "group", overload.Group, "nodes", len(handoffs))
 	b.requestHandoffs(ctx, state, handoffs, len(handoffs))
 }
 

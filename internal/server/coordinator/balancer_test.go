@@ -108,6 +108,13 @@ func TestSourcesThatAreBehindHandOffTogetherWithoutAFlush(t *testing.T) {
 	})
 }
 
+func TestSourceThatIsBehindInAFillingJournalFlushesFirst(t *testing.T) {
+	status := &pb.NodeStatus{RecentPointsPerSecond: new(1e6), BacklogPointsPerSecond: 1e6, JournalUtilization: 0.6}
+	require.True(t, isBehind(status))
+	status.JournalUtilization = 0.9
+	require.False(t, isBehind(status))
+}
+
 func TestBusySourcesMoveInFewBatchesAndThoseThatAreBehindFirst(t *testing.T) {
 	plan, statuses := map[cluster.JournalID][]cluster.Move{}, nodeStatuses{}
 	for id := range cluster.JournalID(24) {

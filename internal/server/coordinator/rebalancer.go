@@ -112,7 +112,10 @@ func getBacklogFraction(status *pb.NodeStatus) float64 {
 	return status.GetBacklogPointsPerSecond() / max(status.GetRecentPointsPerSecond(), 1)
 }
 
-func isBehind(status *pb.NodeStatus) bool { return getBacklogFraction(status) >= minBehindFraction }
+// isBehind is false if a lack of journal space may be the cause, which the replays of a large batch would prolong.
+func isBehind(status *pb.NodeStatus) bool {
+	return getBacklogFraction(status) >= minBehindFraction && status.GetJournalUtilization() < placement.MaxMoveUtilization
+}
 
 func countSources(sources []cluster.JournalID, statuses nodeStatuses, isCounted func(*pb.NodeStatus) bool) (count int) {
 	for _, source := range sources {

@@ -1,4 +1,4 @@
-# A slow or full journal group kept its load
+# A slow journal group kept its load
 
 **Found by** the developers, with `grid-sites` on 108 machines.
 
@@ -7,8 +7,8 @@
 **Cause.** Nothing compared the groups. Rewrites for replays were exempt from admission on every replica. And the detector sealed the nodes that got the least of the slow replica, whose seals then waited for it too.
 
 **Fix.** An overloaded group empties some of its nodes into the groups with room, a replica with late appends paces its rewrites for readers, and a congested group's nodes are not sealed for their commits.
-[The decision](../../decisions/overloaded-groups.md) has the measurements and the failed attempts.
+[The decision](../../decisions/overloaded-groups.md) has the measurements and the failed attempts. Shedding for a full quota made a run on separate machines worse, and was removed.
 
-**Tests.** `TestScenarioSlowGroupShedsItsLoad`, `TestScenarioFullGroupShedsItsLoad`, `TestRewritesForReadersTakeHalfOfAProcessorWhileAppendsAreLate`, `TestUnequalCommitsInACongestedGroupSealOnlyANodeWithASlowPathOfItsOwn`, and the workload `slow-group`.
+**Tests.** `TestScenarioSlowGroupShedsItsLoad`, `TestRewritesForReadersTakeHalfOfAProcessorWhileAppendsAreLate`, `TestUnequalCommitsInACongestedGroupSealOnlyANodeWithASlowPathOfItsOwn`, and the workload `slow-group`.
 
 **Cost.** Two fields and one role in a node's status. The emptied nodes are idle for at least a minute. In a congested group, a node whose commits alone fail is sealed after 10 s instead of 1 to 2.
