@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	// layoutStartTag has the time of the device from which the configuration has applied that created a stream of a later generation.
+	// layoutStartTag has period.Boundary in the streams of a later generation.
 	layoutStartTag = "layout_start"
 	// probedGenerationCount is the number of generations in one lookup. A change of a channel's definition can leave gaps among their streams.
 	probedGenerationCount = 8
@@ -38,6 +39,9 @@ type period struct {
 	Key         string `json:"key"`
 	ChangeCount uint16 `json:"change_count"`
 	Generation  int    `json:"generation,omitzero"`
+	// Boundary separates a generation above 0 from the previous one. It is the start of the other layout in between, which
+	// precedes every frame of this generation. A slash and the CFGCNT of that layout follow, if the device has since raised it.
+	Boundary string `json:"boundary,omitempty"`
 }
 
 // deviceHistory has the layouts of one device.
@@ -100,10 +104,14 @@ func (l layout) proposePeriod(periods []period, start int64) (_ period, isRecord
 		return periods[index], true
 	}
 	if last := len(earlier) - 1; last >= 0 && earlier[last].Key == l.key {
-		proposed.Generation = earlier[last].Generation
+		proposed.Generation, proposed.Boundary = earlier[last].Generation, earlier[last].Boundary
 		return proposed, earlier[last].ChangeCount == l.changeCount
 	}
 	if slices.ContainsFunc(earlier, func(next period) bool { return next.Key == l.key }) {
+		between := earlier[len(earlier)-1]
+		if proposed.Boundary = fmt.Sprint(between.Start); between.ChangeCount < l.changeCount {
+			proposed.Boundary += fmt.Sprint("/", between.ChangeCount)
+		}
 		for _, other := range periods {
 			if other.Key == l.key {
 				proposed.Generation = max(proposed.Generation, other.Generation+1)
@@ -113,14 +121,14 @@ func (l layout) proposePeriod(periods []period, start int64) (_ period, isRecord
 	return proposed, false
 }
 
-// resolveGenerations returns the generation of each of layouts, which are those of a configuration that has applied since start.
+// resolveGenerations returns the period of each of layouts, which are those of a configuration that has applied since start.
 // A group without members matters only if it has had some.
-func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, layouts []layout, start int64) ([]int, error) {
+func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, layouts []layout, start int64) ([]period, error) {
 	proposed := make([]period, len(layouts))
 	var added, probed []int
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
-	startTime := cmp.Or(start, r.histories[deviceName].FirstTime)
+	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), len(history) == 0 && !r.isImport
 	for index, current := range layouts {
 		var isRecorded bool
 		periods := history[current.group]
@@ -148,8 +156,14 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		}
 		var raised []int
 		for position, index := range probed {
-			if increase := countStartedGenerations(stored[position*probedGenerationCount:][:probedGenerationCount], startTime); increase > 0 {
-				proposed[index].Generation, raised = proposed[index].Generation+increase, append(raised, index)
+			known := proposed[index].Generation
+			for offset, stream := range stored[position*probedGenerationCount:][:probedGenerationCount] {
+				if stream != nil && layouts[index].followsBoundary(stream.Tags[layoutStartTag], startTime, isNewDevice) {
+					proposed[index].Generation, proposed[index].Boundary = known+1+offset, stream.Tags[layoutStartTag]
+				}
+			}
+			if proposed[index].Generation > known {
+				raised = append(raised, index)
 			}
 		}
 		probed = raised
@@ -159,24 +173,16 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	for _, index := range added {
 		r.recordPeriod(deviceName, layouts[index].group, proposed[index])
 	}
-	generations := make([]int, len(layouts))
-	for index := range proposed {
-		generations[index] = proposed[index].Generation
-	}
-	return generations, nil
+	return proposed, nil
 }
 
-// countStartedGenerations takes the first streams of consecutive generations. Those that began after startTime do not apply to a backlog or a capture of that time.
-func countStartedGenerations(stored []*series.Stream, startTime int64) (count int) {
-	for offset, stream := range stored {
-		if stream == nil {
-			continue
-		}
-		if layoutStart, _ := strconv.ParseInt(stream.Tags[layoutStartTag], 10, 64); layoutStart <= startTime {
-			count = offset + 1
-		}
-	}
-	return count
+// followsBoundary reports whether l, whose first frame has startTime, is not that of an earlier backlog or capture. A CFGCNT that counts is
+// more reliable than the clock of a device. But a device can reset it, so for a collector that is new to the device, either suffices.
+func (l layout) followsBoundary(boundary string, startTime int64, isNewDevice bool) bool {
+	timeText, countText, hasCount := strings.Cut(boundary, "/")
+	boundaryTime, _ := strconv.ParseInt(timeText, 10, 64)
+	boundaryCount, _ := strconv.Atoi(countText)
+	return hasCount && int(l.changeCount) > boundaryCount || (!hasCount || isNewDevice) && startTime >= boundaryTime
 }
 
 // recordPeriod requires the mutex.

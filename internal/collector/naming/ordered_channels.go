@@ -74,16 +74,16 @@ func (r *Resolver) addOrders(ctx context.Context, deviceName string, streams []s
 	for index, group := range groups {
 		layouts[index] = group.layout
 	}
-	generations, err := r.resolveGenerations(ctx, deviceName, layouts, start)
+	periods, err := r.resolveGenerations(ctx, deviceName, layouts, start)
 	if err != nil {
 		return err
 	}
 	for index, group := range groups {
 		for _, member := range group.members {
-			if generations[index] > 0 {
-				member.definition += hashGeneration(group.key, generations[index])
+			if periods[index].Generation > 0 {
+				member.definition += hashGeneration(group.key, periods[index].Generation)
 				for _, stream := range member.streams {
-					stream.Tags[layoutStartTag] = fmt.Sprint(start)
+					stream.Tags[layoutStartTag] = periods[index].Boundary
 				}
 			}
 		}

@@ -173,6 +173,57 @@ func TestCapturesAndBacklogsSelectTheGenerationOfTheirTime(t *testing.T) {
 	}
 }
 
+// resolveFirstPhasor passes the layout letters to r, and creates its streams.
+func (c *fakeCatalog) resolveFirstPhasor(t *testing.T, r *Resolver, letters string, changeCount uint16, frameTime int64) string {
+	config := buildChannels(letters)
+	config.Stations[0].ChangeCount = changeCount
+	config = transmitConfig(t, c37118.TypeConfig3, config)
+	streams, err := r.ResolveStreams(t.Context(), series.Named("site"), config, c37118.TypeConfig3, r.RecordConfig("site", config, frameTime))
+	require.NoError(t, err)
+	_, _ = c.claimStreams(t.Context(), streams) // The first write creates them.
+	return streams[2].Name
+}
+
+func (c *fakeCatalog) createResolver() *Resolver {
+	return newResolver(c.claimStreams, slog.New(slog.DiscardHandler))
+}
+
+// One collector receives the layouts at the times 100, 200 and 300. A capture or a new collector then has the third one at another time.
+func TestGenerationIsFoundBeforeItsFirstStoredFrame(t *testing.T) {
+	for _, countStep := range []uint16{0, 1} {
+		catalog := newFakeCatalog()
+		live, expected := catalog.createResolver(), ""
+		for index, letters := range []string{"ab", "abc", "bc"} {
+			expected = catalog.resolveFirstPhasor(t, live, letters, uint16(index)*countStep, int64(100+100*index))
+		}
+		require.Equal(t, expected, catalog.resolveFirstPhasor(t, NewImportResolver(catalog.describeStreams), "bc", 2*countStep, 250), "the capture of a gap")
+		require.Equal(t, expected, catalog.resolveFirstPhasor(t, catalog.createResolver(), "bc", 0, 400), "the device has reset its count")
+		actual := catalog.resolveFirstPhasor(t, catalog.createResolver(), "bc", 2*countStep, 1)
+		if countStep > 0 {
+			require.Equal(t, expected, actual, "the clock is behind")
+			continue
+		}
+		t.Run("KnownIssueWrongClockAndConstantCount", func(t *testing.T) {
+			var err error
+			if actual != expected {
+				err = fmt.Errorf("another channel continues %s", actual)
+			}
+			expectedfailure.RequireFailure(t, err, "another channel continues")
+		})
+	}
+}
+
+func TestKnownIssueHistoryBeginsBetweenTwoUsesOfALayout(t *testing.T) {
+	catalog := newFakeCatalog()
+	former, later := catalog.resolveFirstPhasor(t, catalog.createResolver(), "ab", 0, 100), catalog.createResolver()
+	catalog.resolveFirstPhasor(t, later, "abc", 1, 200)
+	var err error
+	if catalog.resolveFirstPhasor(t, later, "bc", 2, 300) == former {
+		err = fmt.Errorf("another channel continues %s", former)
+	}
+	expectedfailure.RequireFailure(t, err, "another channel continues")
+}
+
 // The two configurations have equal bytes, as they do if no collector receives one in between.
 func TestKnownIssueExchangedEqualChannels(t *testing.T) {
 	catalog, directory := newFakeCatalog(), newDirectory(t, nil)

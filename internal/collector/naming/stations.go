@@ -45,13 +45,14 @@ type stationPlan struct {
 	start     int64
 	baseNames map[string]bool
 	// changeCounts has the highest CFGCNT of equal stations.
-	totals, changeCounts, generations map[stationIdentity]int
+	totals, changeCounts map[stationIdentity]int
+	periods              map[stationIdentity]period
 }
 
 // assignStationNames gives each station the first of NAME, NAME#2, NAME#3 and so on that its IDCODE owns.
 // The tag id_code of the stream DEVICE/STATION/status records the owner.
 func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream, config *c37118.Config, start int64) ([]string, error) {
-	plan := stationPlan{device, config, start, map[string]bool{}, map[stationIdentity]int{}, map[stationIdentity]int{}, map[stationIdentity]int{}}
+	plan := stationPlan{device, config, start, map[string]bool{}, map[stationIdentity]int{}, map[stationIdentity]int{}, map[stationIdentity]period{}}
 	for _, station := range config.Stations {
 		identity := getIdentity(station)
 		plan.totals[identity]++
@@ -73,7 +74,7 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 	return names, err
 }
 
-// resolveStationGenerations fills plan.generations.
+// resolveStationGenerations fills plan.periods.
 func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPlan) error {
 	var identities []stationIdentity
 	var layouts []layout
@@ -90,9 +91,9 @@ func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPl
 		})
 	}
 	r.mutex.Unlock()
-	generations, err := r.resolveGenerations(ctx, plan.device.Name, layouts, plan.start)
-	for index, generation := range generations {
-		plan.generations[identities[index]] = generation
+	periods, err := r.resolveGenerations(ctx, plan.device.Name, layouts, plan.start)
+	for index, resolved := range periods {
+		plan.periods[identities[index]] = resolved
 	}
 	return err
 }
@@ -108,8 +109,8 @@ func (r *Resolver) claimStationNames(ctx context.Context, plan stationPlan) ([]s
 		statuses := slices.DeleteFunc(describeStreams(device, config, names), func(stream series.Stream) bool { return stream.Tags["kind"] != "status" })
 		for index, status := range statuses {
 			identity := getIdentity(config.Stations[index])
-			if plan.generations[identity] > 0 {
-				status.Tags[layoutStartTag] = fmt.Sprint(plan.start)
+			if boundary := plan.periods[identity].Boundary; boundary != "" {
+				status.Tags[layoutStartTag] = boundary
 			}
 			if plan.totals[identity] > 1 {
 				status.Tags[definitionTag] = strconv.Itoa(plan.totals[identity])
@@ -185,9 +186,9 @@ func (r *Resolver) proposeStationNames(plan stationPlan) (names []string, unowne
 	deviceName, isAssigned, qualifiedNames, positions := plan.device.Name, map[string]bool{}, nameSet{}, map[stationIdentity]int{}
 	for _, station := range plan.config.Stations {
 		base, idCode := getBaseName(station), strconv.Itoa(int(station.IDCode))
-		if identity := getIdentity(station); plan.generations[identity] > 0 || !r.hasPlainNames(plan, identity) {
+		if identity := getIdentity(station); plan.periods[identity].Generation > 0 || !r.hasPlainNames(plan, identity) {
 			positions[identity]++
-			base = identity.formatOrderedName(positions[identity], plan.totals[identity], plan.generations[identity])
+			base = identity.formatOrderedName(positions[identity], plan.totals[identity], plan.periods[identity].Generation)
 		}
 		name := base
 		for number := 2; ; number++ {
