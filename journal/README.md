@@ -128,6 +128,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 
 - [The collector assigns frames to runs, and reads no points](decisions/collector-runs.md)
 - [The cluster decides who owns a collector's stream name](decisions/collector-names.md)
+- [A layout that returns has a generation](decisions/layout-generations.md)
 - [An unconfirmed configuration is assumed, and checked later](decisions/collector-confirmation.md)
 - [A collector reads its sockets in shards](decisions/collector-cost.md)
 - [The health of devices lives on one node](decisions/device-health.md)
