@@ -164,3 +164,63 @@ The questions, which were written before the machines were started:
 2. How long does a start of all servers stall 256 nodes with 65,536 ranges? On one host, that many nodes saturate the cores.
 
 The smallest cluster that answers them is that of the last run, because smaller object stores were saturated.
+
+All four runs had `4d6fb8d5` and `cubic`, and were read back without a lost, doubled or wrong point. Other tenants took 3 to 16% of the CPU time, and up to 62% of one host, which is less than in the runs above.
+No machine was frozen before its loss, so the stalls include the 0.5 to 2 s that a partition took to apply.
+
+### Three runs of `grid-sites`
+
+| Seed | Store | Faults | Worst stall: before; during the loss; after the return |
+| --- | --- | --- | --- |
+| 7101 | SeaweedFS placed the volumes | All | 0.9 s; 8.4 s; **136 s** |
+| 7102, for 4 minutes | The same | Only the site | 0.4 s; 1.3 s; 1.5 s |
+| 7104 | Three volumes on each server | All | 0.5 s; **3.5 s**; 1.6 s |
+
+In the first, three of the ten volume servers of a store were saturated at one sample, and one filled its disk. The site's journals were released only after up to 180 s.
+A range that replays cannot flush, so one large range pinned all segments of its new owner, up to 1.3 GiB. The groups reached 80% of their quota 20 to 50 s after the site's return, and [shed their nodes](overloaded-groups.md).
+That added replays, until half of the nodes had no range and the others 3 to 8 M points/s. The backlog drained 220 s after the return.
+
+The first guess was the size of a replay's steps, or the pauses of the admission controller. The second run sampled the stacks of 16 nodes every 2 s to test that.
+From 20 s after the loss on, a replay waited for an upload in about half of the samples, for a processor slot in about 30%, and for the journal in about 10%.
+With even volumes, the third run's replays waited for an upload in 12% of the samples of the first 20 s, and had almost ended then. One run each does not separate the store from chance.
+
+The third run, with 57.8 G points. Times are in seconds.
+
+| Phase | Limit | 50% | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A write without a fault | One commit: 0.01 to 0.07 | 0.020 | 0.033 | 0.52 | 12 healthy nodes were sealed in the first 3 minutes, and 4 in the last 6 |
+| Site: its 32 journals are sealed, after the decision | About 0.1 | 0.2 | 0.7 | | The etcd leader was in that site |
+| A write in the 10 s after the loss | About 0.5 | 0.077 | 0.156 | 3.5 | One host fell behind until it was sealed at 10 s. The same host did so in the first run |
+| A write during the further faults | The round trips: 0.05 | 0.083 to 0.101 | 0.17 | 1.9 | |
+| Site: its journals are released | Not in the stall | 19 | 38 | 64 | In the first 20 s, replays waited for the journal in 43% of the samples, and for a processor slot in 39% |
+| A write in the 10 s after the return | One commit | 0.049 | 0.110 | 1.6 | Five more nodes were sealed |
+| The returned store is synchronized, with 11 GiB | 56 at `--store-copy-rate` | | | 170 | The comparison of the ranges |
+
+| Each machine of the surviving site | Busy, with its tunnel: before; during the loss | Taken by other tenants | Sent, MB/s |
+| --- | --- | --- | --- |
+| 16 hosts of 4 cores | 36%; 53%, at most 77 | 5%, at most 21 | 64; 83 |
+| 8 replicas of 6 cores | 34%; 26%, and 5 to 8% waiting for the disk | 7%, at most 41 | 1; 9 |
+| 10 volume servers of 2 cores | 22%; 26%, at most 35. In the first run, one averaged 72% | 2% | 10; 20 |
+| 8 S3 gateways of 4 cores | 20%; 27% | 4% | 43; 59 |
+
+### 256 nodes
+
+Seed 7103, with 8 nodes on each host of 4 cores. The lost site had half of the nodes. [Benchmarks](../../docs/benchmarks.md#larger-loads) has the stalls.
+
+| After the start of all servers, s | 50% | 90% | Last |
+| --- | --- | --- | --- |
+| Replicas have read their disks | 1.1 | 1.3 | 4.3 |
+| Nodes are ready | 5.5 | 6.3 | 7.0 |
+| The former journals are being sealed | 7.7 | 10.9 | |
+| **327 healthy nodes are sealed** | 11 | 24 | 30 |
+| Nodes have confirmed the object store | 36.4 | 36.7 | 37.0 |
+
+The replicas no longer delay the seals, but the stall is unchanged. The backlog saturated hosts whose pauses were not yet known, and the first plans gave up to 64,690 ranges to the few nodes that had opened a journal.
+One release took 125 s to be reclaimed. After the loss of the site, the config store answered nothing for 6 s, directly after a plan of 37,919 ranges; the cause is unknown.
+
+### What stands in the way now
+
+1. **Healthy nodes are sealed,** most of all after a start, and each seal stalls its ranges for 0.2 s or more.
+2. **A slow host takes 10 s to be recognized** while a site is lost.
+3. **A saturated object store has no slack for replays,** and a range that replays pins the journal of its owner.
+4. **The config store pauses under plans of tens of thousands of ranges.**

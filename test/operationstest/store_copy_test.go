@@ -90,6 +90,7 @@ func TestNodeOnACopyOfTheObjectStoreIsRefused(t *testing.T) {
 	c.requireExit("outdated", "lacks the last flush")
 	c.Apply(c.Restart, original)
 	writes.verify()
+	c.waitUntilReady() // Queries do not wait for the replay, whose flush would make the copy outdated.
 
 	current := filepath.Join(t.TempDir(), "objects")
 	waitUntil(t, "a copy meets no deletion", func() bool {
