@@ -16,7 +16,8 @@ The process lists the conflicts of its inputs, and revises those that have chang
 | Revise old deletions too | Freeing the space of a year would withdraw its alarms |
 
 **Cost.** One listing for all inputs every 2 s, or with pauses of ten times its duration, up to a minute. It reads only summaries, and the leaves with conflicts of the last 24 hours. Each revision has one more request.
-An import into the time since an alarm began now sends late changes. A placeholder that a device does not flag raises an alarm until the other run is preferred. The load of a fleet with long conflicts is not measured.
+An import into the time since an alarm began now sends late changes. A placeholder that a device does not flag raises an alarm until the other run is preferred.
+In one run of `BenchmarkRules/rate=30`, which has no conflicts, the process used 0.50 cores, and the delays were 92 ms at the median and 230 ms at most. The load of the nodes, and a fleet with long conflicts, are not measured.
 
 **What remains.** Frames that repeat times of over 24 hours ago. Writes of such times while the process is stopped for over 10 minutes, unless they follow the alarm's last sample.
 
