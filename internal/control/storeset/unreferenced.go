@@ -11,13 +11,13 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const (
-	maxConcurrentChecks = 8
-	auditPrefix         = "audit/"
-)
+const maxConcurrentChecks = 8
+
+// AuditPrefix starts the names of the audit log.
+const AuditPrefix = "audit/"
 
 // UnreferencedPrefixes start the names of the permanent objects that neither a root nor a snapshot reaches.
-var UnreferencedPrefixes = []string{auditPrefix, "salvage/", checkpoint.SuccessionPrefix}
+var UnreferencedPrefixes = []string{AuditPrefix, "salvage/", checkpoint.SuccessionPrefix}
 
 func isUnreferenced(name string) bool {
 	return slices.ContainsFunc(UnreferencedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })

@@ -83,7 +83,7 @@ func (s *Set) confirmUploads(ctx context.Context, names []string, joinCount uint
 	minRevision := state.Checkpointed.Revision
 	switch {
 	case s.ReadCheckpointedRevision == nil:
-	case strings.HasPrefix(names[0], auditPrefix):
+	case strings.HasPrefix(names[0], AuditPrefix):
 		minRevision = s.findRevisionForAudit(ctx)
 	default:
 		if minRevision, err = s.ReadCheckpointedRevision(ctx); err != nil {

@@ -206,7 +206,7 @@ func (c *copier) copyManifest(ctx context.Context, name string) error {
 // It keeps a longer copy of an immutable object, which can be the only intact one.
 func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 	infos, err := objectstore.ListAll(ctx, c.Stores, prefix)
-	if err != nil || len(infos) == 0 {
+	if err != nil || (len(infos) == 0 && prefix != storeset.AuditPrefix) {
 		return err
 	}
 	sizeByName := map[string]int64{}
@@ -216,6 +216,11 @@ func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 		}
 		if !slices.Contains(mutablePrefixes, prefix) {
 			sizeByName[info.Name] = info.Size
+		}
+	}
+	if prefix == storeset.AuditPrefix {
+		if err := c.copyFromDestination(ctx, infos, maps.Clone(sizeByName)); err != nil {
+			return err
 		}
 	}
 	infos = slices.DeleteFunc(infos, func(info objectstore.ObjectInfo) bool {
@@ -230,6 +235,24 @@ func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 			return err
 		}
 		return c.putObject(ctx, infos[index].Name, data)
+	})
+}
+
+// copyFromDestination gives all stores the objects of the destination, sizeByName, that sourceInfos lacks. After
+// a restore from a store that was absent, only the joining one has the audit entries of that absence. It changes sizeByName.
+func (c *copier) copyFromDestination(ctx context.Context, sourceInfos []objectstore.ObjectInfo, sizeByName map[string]int64) error {
+	for _, info := range sourceInfos {
+		delete(sizeByName, info.Name)
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(sizeByName)), func(name string) bool { return strings.Contains(name, vfs.TemporarySuffix) })
+	return c.Scheduler.ForEach(ctx, len(names), maxLocalShares, func(ctx context.Context, index int) error {
+		data, err := objectstore.ReadListed(ctx, c.destination, objectstore.ObjectInfo{Name: names[index], Size: sizeByName[names[index]]})
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return nil // It is deleted or unreadable.
+		} else if err != nil {
+			return err
+		}
+		return c.Stores.Put(ctx, names[index], data)
 	})
 }
 
