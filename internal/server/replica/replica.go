@@ -89,7 +89,6 @@ type Replica struct {
 	inspectionMutex task.Mutex
 	isLoaded        bool
 	recovery        *store.Recovery
-	recoveryError   error
 	// earlyTails is set from the reading of the disk's tails until the replica is ready, and loaded once the config store has a state.
 	earlyTails atomic.Pointer[earlyTails]
 	loaded     atomic.Pointer[cluster.State]
@@ -154,11 +153,11 @@ func (r *Replica) makeStoreConfig() store.Config {
 }
 
 // recoverDisk reads the disk, unless that has been done. It must follow loadConfigStore.
-func (r *Replica) recoverDisk() (*store.Recovery, error) {
-	if r.recovery == nil && r.recoveryError == nil {
-		r.recovery, r.recoveryError = store.Recover(r.directory, r.makeStoreConfig())
+func (r *Replica) recoverDisk() (_ *store.Recovery, err error) {
+	if r.recovery == nil {
+		r.recovery, err = store.Recover(r.directory, r.makeStoreConfig())
 	}
-	return r.recovery, r.recoveryError
+	return r.recovery, err
 }
 
 func (r *Replica) listStoredJournals() ([]*pb.JournalInventory, error) {
