@@ -46,6 +46,7 @@ type Detector struct {
 	// sharedPause is the usual pause that a part of the hosts reaches.
 	sharedPause time.Duration
 	backoff     backoff
+	restart     restartTracker
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -54,6 +55,7 @@ func (d *Detector) Observe(observation Observation) {
 	elapsed := min(max(observation.Time.Sub(d.time), 0), protocol.HeartbeatInterval)
 	d.time, d.observedTime = observation.Time, d.observedTime+elapsed
 	d.applyState(observation.State)
+	d.restart.update(d.state, elapsed)
 	d.statuses = protocol.ClassifyAllWriters(d.state, observation.Reports)
 	d.commitLatency.add(elapsed, observation.CommitLatency)
 
@@ -172,6 +174,7 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		switch {
 		case d.sharesSilence(n):
+		case d.restart.exemptsFromSuspicion(n) && !n.hasExited && reported[id] == "":
 		case d.statuses[id] == protocol.Failed && (n.hasExited || n.isSilentFor(minSharedSilence, 0, &d.backoff)):
 			const reason = "it exited, or sends nothing to a majority of its journal group"
 			failures = append(failures, cluster.Failure{Journal: id, Reason: reason, IsSuspicion: !n.hasExited})
