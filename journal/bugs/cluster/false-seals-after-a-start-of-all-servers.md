@@ -1,0 +1,16 @@
+# A storm of false seals followed a start of all servers
+
+**Found by** the second run of 256 nodes on separate machines, after [the replicas' start](start-of-all-servers-waits-for-a-log-scan.md) was fixed.
+
+**Symptom.** The old journals were sealed 7 s after the start. Then 327 healthy nodes were sealed in 22 s, and writes again stalled for 49 s in all. No node confirmed the object store meanwhile, because the oldest one kept being sealed.
+
+**Cause.** The backlog of the outage saturated hosts with eight nodes on four cores. The coordinators had restarted too, so they knew no pauses of any host, and applied the shortest limits. Each seal added to the backlog.
+
+**Fix.** A coordinator notices that two thirds of at least 16 nodes have an open journal after an earlier one. For the next 20 s it seals a node on suspicion only after a silence of 5 s. It learns the pauses meanwhile.
+The evidence is in the config store, so a coordinator that joins later waits too; any one suffices for a seal. An exit, a journal that has a successor, and a failure that the monitor reports are sealed as before.
+
+**Tests.** `TestRestartOfMostNodesSuspendsSuspicionsForATime`, `TestLongSilenceAndExitAreSealedAfterARestartOfMostNodes`, `TestReturnOfASiteDelaysNoDetection`.
+
+**Cost.** In those 20 s, the loss of a host stalls its ranges for 5 s, and a slow host keeps its ranges.
+
+**Not done.** The first plan does not wait for nodes that are still opening their journals.
