@@ -11,6 +11,8 @@ The evidence is in the config store, so a coordinator that joins later waits too
 
 **Tests.** `TestRestartOfMostNodesSuspendsSuspicionsForATime`, `TestLongSilenceAndExitAreSealedAfterARestartOfMostNodes`, `TestReturnOfASiteDelaysNoDetection`.
 
+**Measured.** With 24 nodes on four cores, two healthy nodes were sealed after such a start before, and none after; one run each. The stall was 11 s in both. That setup has no storm, so only separate machines can show the gain.
+
 **Cost.** In those 20 s, the loss of a host stalls its ranges for 5 s, and a slow host keeps its ranges.
 
 **Not done.** The first plan does not wait for nodes that are still opening their journals.
