@@ -62,13 +62,15 @@ func printPromotion(result promotion.Result) {
 	}
 }
 
-// waitForService returns once every range has an owner that serves it. Otherwise it prints the critical problems.
+// waitForService returns once every range has an owner that serves it, and a node has confirmed the object store.
+// Otherwise it prints the critical problems.
 func waitForService(ctx context.Context, store *configstore.Store, dialer *transport.Dialer) error {
 	dependencies := clusterstatus.Dependencies{Scheduler: task.System, Network: peer.NewNetwork(dialer), ConfigStore: store, CheckHealth: dialer.CheckHealth}
 	var status series.ClusterStatus
+	var isStoreConfirmed bool
 	for deadline := time.Now().Add(promotedServiceTimeout); time.Now().Before(deadline) && task.System.Sleep(ctx, promotedStatusInterval); {
-		status = clusterstatus.ProbeCluster(ctx, dependencies)
-		if !status.Stale && status.Ranges.Unowned+status.Ranges.Unavailable == 0 {
+		status, isStoreConfirmed = clusterstatus.ProbeClusterAndStore(ctx, dependencies)
+		if isStoreConfirmed && !status.Stale && status.Ranges.Unowned+status.Ranges.Unavailable == 0 {
 			fmt.Println("Every range is served. Run 'phasordb status' for the remaining problems.")
 			return nil
 		}
@@ -78,6 +80,9 @@ func waitForService(ctx context.Context, store *configstore.Store, dialer *trans
 			fmt.Printf("CRITICAL: %s.\n  Action: %s\n", problem.Message, problem.Action)
 		}
 	}
-	return fmt.Errorf("the promotion is complete, but %d of %d ranges are not served after %v",
-		status.Ranges.Unowned+status.Ranges.Unavailable, status.Ranges.Total, promotedServiceTimeout)
+	unservedCount := status.Ranges.Unowned + status.Ranges.Unavailable
+	if unservedCount == 0 && !isStoreConfirmed {
+		return fmt.Errorf("the promotion is complete, but flushed data is not served: no node has confirmed the object store after %v", promotedServiceTimeout)
+	}
+	return fmt.Errorf("the promotion is complete, but %d of %d ranges are not served after %v", unservedCount, status.Ranges.Total, promotedServiceTimeout)
 }

@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,6 +72,18 @@ func (o *observation) isObjectStoreUnreadable() bool {
 		}
 	}
 	return len(o.nodes) > 0
+}
+
+// ProbeClusterAndStore is ProbeCluster, and also reports whether a node has confirmed the object store and still reads it.
+// The status names an unreadable store only after several failed probes, so it cannot tell that soon after a fault.
+func ProbeClusterAndStore(ctx context.Context, dependencies Dependencies) (status series.ClusterStatus, isStoreConfirmed bool) {
+	o := observeCurrentCluster(ctx, dependencies)
+	for _, report := range o.nodes {
+		if report.PendingConfirmation == nil && !report.IsStoreReadFailing && report.ObjectStoreError == "" {
+			isStoreConfirmed = true
+		}
+	}
+	return o.summarize(), isStoreConfirmed
 }
 
 func describeCopy(copiedRangeCount, rangeCount int, copiedBytes uint64) string {
