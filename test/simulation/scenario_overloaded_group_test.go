@@ -70,7 +70,14 @@ func (c *Cluster) requireStallInSlowGroup(check string, delay, maxStall time.Dur
 }
 
 func TestScenarioSlowGroupShedsItsLoad(t *testing.T) {
-	runGroupScript(t, func(c *Cluster) { c.requireStallInSlowGroup("a slow group sheds its load", 15*time.Second, 500*ms) })
+	const check, maxStall = "a slow group sheds its load", 7 * time.Second // That is the stall of the known issue.
+	runGroupScript(t, func(c *Cluster) {
+		start := c.Now()
+		c.requireStallInSlowGroup(check, 15*time.Second, 500*ms)
+		if stall := c.GetMaxWriteLatency(start); stall > maxStall {
+			c.Fail(check, "stall=%v, expected at most %v", stall, maxStall)
+		}
+	})
 }
 
 // The evidence takes over 2 s, and the commit of each handoff then waits behind the backlog.

@@ -71,6 +71,8 @@ func TestRemainingOneOfTwoEqualStationsContinuesNeithersStreams(t *testing.T) {
 	require.Equal(t, []string{"site/PMU#1of1/status"}, catalog.collect(t, newDirectory(t, nil), buildStations(7), "status"), "another collector")
 	catalog.configStart = 0
 	require.Equal(t, both, catalog.collect(t, directory, buildStations(7, 7), "status"), "a backlog")
+	catalog.configStart = 0
+	require.Equal(t, both, catalog.collect(t, newDirectory(t, nil), buildStations(7, 7), "status"), "the backlog of another collector")
 }
 
 func TestInsertedEqualStationContinuesNoStreams(t *testing.T) {

@@ -59,5 +59,6 @@ func TestGapsOfSomeStreamsDoNotLimitAResampledJoin(t *testing.T) {
 			lastError = err
 		}
 		expectedfailure.RequireFailure(t, lastError, "which has unwrap()")
+		require.True(t, series.HasCode(lastError, series.CodeTooLarge), "err=%v", lastError)
 	})
 }
