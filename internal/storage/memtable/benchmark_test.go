@@ -3,6 +3,7 @@ package memtable
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -51,5 +52,37 @@ func BenchmarkAppend(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed())/float64(frame*streamCount), "ns/point")
 			})
 		}
+	}
+}
+
+// BenchmarkSortPoints measures the orders in which the points of a tail or of a journal segment arrive.
+func BenchmarkSortPoints(b *testing.B) {
+	for _, order := range []struct {
+		name                   string
+		pointCount, batchCount int
+		reorder                func(batches [][]int64)
+	}{
+		{"OneLateBatch", 1024, 128, func(batches [][]int64) { batches[60], batches[61] = batches[61], batches[60] }},
+		{"DescendingBatches", 1024, 2, slices.Reverse[[][]int64]},
+		{"DescendingBatches", 24_000, 20, slices.Reverse[[][]int64]},
+		{"DescendingPoints", 1024, 1024, slices.Reverse[[][]int64]},
+		{"RandomPoints", 1024, 1024, func(batches [][]int64) {
+			rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+		}},
+	} {
+		b.Run(fmt.Sprintf("%s/points=%d", order.name, order.pointCount), func(b *testing.B) {
+			times, values := make([]int64, order.pointCount), make([]float64, order.pointCount)
+			for index := range times {
+				times[index] = int64(index)
+			}
+			batches := slices.Collect(slices.Chunk(times, order.pointCount/order.batchCount))
+			order.reorder(batches)
+			arrivals := slices.Concat(batches...)
+			for b.Loop() {
+				copy(times, arrivals)
+				sortPoints(times, values)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*order.pointCount), "ns/point")
+		})
 	}
 }

@@ -115,6 +115,18 @@ func countAscending(times []int64) int {
 	return len(times)
 }
 
+// countLate returns the number of times that do not exceed all earlier ones. times must not be empty.
+func countLate(times []int64) (lateCount int) {
+	latest := times[0]
+	for _, time := range times[1:] {
+		if time <= latest {
+			lateCount++
+		}
+		latest = max(latest, time)
+	}
+	return lateCount
+}
+
 // sortPoints sorts in place and keeps the last value for each time. It sorts
 // only the points that arrived out of order, and merges them into the others.
 func sortPoints(times []int64, values []float64) series.Points {
@@ -127,15 +139,22 @@ func sortPoints(times []int64, values []float64) series.Points {
 		value   float64
 		arrival int
 	}
-	late := make([]latePoint, 0, 32)
+	late := slices.Grow(make([]latePoint, 0, 32), countLate(times[orderedCount-1:]))
+	// Each ascending sequence is reversed. Batches that arrive from the newest to the oldest are then sorted already.
+	sequenceStart := 0
 	for index := orderedCount; index < len(times); index++ {
 		if times[index] > times[orderedCount-1] {
 			times[orderedCount], values[orderedCount] = times[index], values[index]
 			orderedCount++
-		} else {
-			late = append(late, latePoint{times[index], values[index], index})
+			continue
 		}
+		if len(late) > 0 && times[index] <= late[len(late)-1].time {
+			slices.Reverse(late[sequenceStart:])
+			sequenceStart = len(late)
+		}
+		late = append(late, latePoint{times[index], values[index], index})
 	}
+	slices.Reverse(late[sequenceStart:])
 	slices.SortFunc(late, func(a, b latePoint) int { return cmp.Or(cmp.Compare(b.time, a.time), b.arrival-a.arrival) })
 	late = slices.CompactFunc(late, func(a, b latePoint) bool { return a.time == b.time })
 	// Merge from the end. A late point is always newer than an ordered one with its time.
