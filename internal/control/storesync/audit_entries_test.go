@@ -9,11 +9,10 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // The source was absent while the target received an audit entry. A restore from the source has since excluded the target.
-func TestKnownIssueJoinAfterARestoreLeavesAuditEntriesInOneStore(t *testing.T) {
+func TestJoinCopiesTheAuditEntriesThatOnlyTheJoiningStoreHas(t *testing.T) {
 	const entryOfTheAbsence = auditName + "-of-the-absence"
 	runInBubble(t, func(t *testing.T) {
 		f, _ := newFixture(t, createMemoryVolume, true)
@@ -38,10 +37,6 @@ func TestKnownIssueJoinAfterARestoreLeavesAuditEntriesInOneStore(t *testing.T) {
 			return isPresent
 		}
 		require.True(t, hasEntry(f.target), "the join has deleted the only copy")
-		var err error
-		if !hasEntry(f.source) {
-			err = errors.New("both stores are synchronized, and one lacks the audit entry")
-		}
-		expectedfailure.RequireFailure(t, err, "lacks the audit entry")
+		require.True(t, hasEntry(f.source), "both stores are synchronized, and one lacks the audit entry")
 	})
 }
