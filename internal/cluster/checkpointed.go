@@ -41,8 +41,8 @@ type ReleaseTracker struct {
 	latest, released *State
 	// checkpointed replaces released once the retention ends, which then needs no further checkpoint.
 	checkpointed *State
-	// hasRetentionEnded is set from EndRetention until a state has that end too.
-	hasRetentionEnded bool
+	// endedRetentionID is the argument of EndRetention.
+	endedRetentionID string
 	// waiting has later states than checkpointed, in ascending order of their flushes.
 	waiting []waitingState
 }
@@ -71,13 +71,15 @@ func (t *ReleaseTracker) Advance(state *State) (released *State) {
 		t.checkpointed = t.waiting[0].state
 		t.waiting = slices.Delete(t.waiting, 0, 1)
 	}
-	if t.hasRetentionEnded = t.hasRetentionEnded && state.Stores.RetainsFlushes; t.hasRetentionEnded || !state.Stores.RetainsFlushes {
+	if !state.Stores.RetainsFlushes || state.GetRetentionID() == t.endedRetentionID {
 		t.released = t.checkpointed
 	}
 	return t.released
 }
 
-// EndRetention ignores the StoreList.RetainsFlushes of the last state, until a later one lacks it.
-func (t *ReleaseTracker) EndRetention() {
-	t.hasRetentionEnded, t.released = t.latest.Stores.RetainsFlushes, t.checkpointed
+// EndRetention ignores StoreList.RetainsFlushes in the states for which State.GetRetentionID returns id. It requires an earlier Advance.
+func (t *ReleaseTracker) EndRetention(id string) {
+	if t.endedRetentionID = id; t.latest.GetRetentionID() == id {
+		t.released = t.checkpointed
+	}
 }

@@ -56,6 +56,8 @@ type StoreList struct {
 	// It is set when only one self-sufficient store remains, also by a restore, which empties Stores.
 	// It exists from format version 6, and ends with a second such store or with EndFlushRetention.
 	RetainsFlushes bool
+	// RetentionCount is the number of times that a change of this list has set RetainsFlushes.
+	RetentionCount uint64
 	Unknown        UnknownFields
 }
 
@@ -116,6 +118,9 @@ func changeStores(change func(*StoreList) error) Decision {
 			next.RetainsFlushes = false
 		} else if state.Stores.countSelfSufficient() > 1 {
 			next.RetainsFlushes = state.Permits(FormatVersion6)
+		}
+		if next.RetainsFlushes && !state.Stores.RetainsFlushes {
+			next.RetentionCount++
 		}
 		if slices.Equal(next.Stores, state.Stores.Stores) && next.RetainsFlushes == state.Stores.RetainsFlushes {
 			return nil, nil
@@ -225,6 +230,24 @@ func EndFlushRetention() Decision {
 		list.RetainsFlushes = false
 		return nil
 	})
+}
+
+// GetRetentionID identifies the present StoreList.RetainsFlushes among all of the cluster. It is empty if that is not set.
+func (s *State) GetRetentionID() string {
+	if !s.Stores.RetainsFlushes {
+		return ""
+	}
+	return fmt.Sprintf("%016x-%016x-%016x", s.Generation, s.GenerationID, s.Stores.RetentionCount)
+}
+
+// EndFlushRetentionWithID is EndFlushRetention, but leaves any other retention than that of a result of State.GetRetentionID.
+func EndFlushRetentionWithID(id string) Decision {
+	return func(state *State) ([]Step, error) {
+		if state.GetRetentionID() != id {
+			return nil, nil
+		}
+		return EndFlushRetention()(state)
+	}
 }
 
 // RequireJoinCount returns decide, restricted so that its steps commit only while StoreList.JoinCount is joinCount. The

@@ -322,6 +322,7 @@ type StoreListRecord struct {
 	JoinCount      uint64                 `protobuf:"varint,1,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`                // The number of times that a store has begun to join.
 	Stores         []*StoreRecord         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`                                        // In the order of their names.
 	RetainsFlushes bool                   `protobuf:"varint,3,opt,name=retains_flushes,json=retainsFlushes,proto3" json:"retains_flushes,omitempty"` // Format version 6. Only one store has the new flushes, so the replicas free no records.
+	RetentionCount uint64                 `protobuf:"varint,4,opt,name=retention_count,json=retentionCount,proto3" json:"retention_count,omitempty"` // Format version 6. The number of times that a change of the list has set retains_flushes.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (x *StoreListRecord) GetRetainsFlushes() bool {
 		return x.RetainsFlushes
 	}
 	return false
+}
+
+func (x *StoreListRecord) GetRetentionCount() uint64 {
+	if x != nil {
+		return x.RetentionCount
+	}
+	return 0
 }
 
 type StoreRecord struct {
@@ -1202,12 +1210,13 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\fformer_names\x18\x03 \x01(\fR\vformerNames\x12'\n" +
 	"\x0fretention_rules\x18\x04 \x01(\fR\x0eretentionRules\x12\x17\n" +
 	"\aown_ids\x18\b \x01(\fR\x06ownIds\x12%\n" +
-	"\x0ereserved_names\x18\f \x01(\fR\rreservedNames\"\x8b\x01\n" +
+	"\x0ereserved_names\x18\f \x01(\fR\rreservedNames\"\xb4\x01\n" +
 	"\x0fStoreListRecord\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x01 \x01(\x04R\tjoinCount\x120\n" +
 	"\x06stores\x18\x02 \x03(\v2\x18.phasordb.v1.StoreRecordR\x06stores\x12'\n" +
-	"\x0fretains_flushes\x18\x03 \x01(\bR\x0eretainsFlushes\"\x87\x02\n" +
+	"\x0fretains_flushes\x18\x03 \x01(\bR\x0eretainsFlushes\x12'\n" +
+	"\x0fretention_count\x18\x04 \x01(\x04R\x0eretentionCount\"\x87\x02\n" +
 	"\vStoreRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.phasordb.v1.StoreStateR\x05state\x12\x1f\n" +

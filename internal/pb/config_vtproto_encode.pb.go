@@ -210,6 +210,11 @@ func (m *StoreListRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetainsFlushes {
 		i--
 		if m.RetainsFlushes {
@@ -935,6 +940,9 @@ func (m *StoreListRecord) SizeVT() (n int) {
 	}
 	if m.RetainsFlushes {
 		n += 2
+	}
+	if m.RetentionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionCount))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -338,6 +338,20 @@ func TestScenarioRetainedFlushesYieldWithoutTheConfigStore(t *testing.T) {
 			c.Fail("the status learns of the end", "%+v", c.GetState().Stores)
 		}
 	})
+	runWithOutage("a replica returns during a later retention", func(c *Cluster) {
+		const downtime = 2 * time.Minute
+		returnTime, late := c.Now()+downtime, c.Replicas[0]
+		late.Crash(downtime)
+		c.Sleep(outage)
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+		c.Sleep(returnTime - c.Now() - 10*time.Second)
+		c.InterruptStore(c.SiteStores[1], 20*time.Second, false, listNodeHosts(c)...)
+		waitForRetention(c, true)
+		c.Sleep(returnTime - c.Now() + 3*time.Second)
+		if !c.GetState().Stores.RetainsFlushes {
+			c.Fail("only the need for space ends a retention", "it has ended at the return of %s", late.Name)
+		}
+	})
 	runWithOutage("the config store is lost", func(c *Cluster) {
 		c.LoseConfigStore(0)
 		c.InterruptStore(c.SiteStores[0], 5*time.Second, false, c.OperatorHost)

@@ -20,7 +20,7 @@ func countStoreRecords(state *cluster.State) int {
 }
 
 func encodeStores(list *cluster.StoreList) string {
-	record := &pb.StoreListRecord{JoinCount: list.JoinCount, RetainsFlushes: list.RetainsFlushes}
+	record := &pb.StoreListRecord{JoinCount: list.JoinCount, RetainsFlushes: list.RetainsFlushes, RetentionCount: list.RetentionCount}
 	for _, store := range list.Stores {
 		record.Stores = append(record.Stores, &pb.StoreRecord{Name: store.Name, State: pb.StoreState(store.State), JoinNumber: store.JoinNumber,
 			CopiedRangeCount: store.CopiedRangeCount, CopiedBytes: store.CopiedBytes, Reason: store.Reason, AwaitsCheckpoint: store.AwaitsCheckpoint})
@@ -33,7 +33,8 @@ func applyStores(state *cluster.State, entry *mvccpb.KeyValue) error {
 	if err := record.UnmarshalVT(entry.Value); err != nil {
 		return err
 	}
-	list := cluster.StoreList{Revision: entry.ModRevision, JoinCount: record.JoinCount, RetainsFlushes: record.RetainsFlushes, Unknown: record.GetUnknownFields()}
+	list := cluster.StoreList{Revision: entry.ModRevision, JoinCount: record.JoinCount, RetainsFlushes: record.RetainsFlushes,
+		RetentionCount: record.RetentionCount, Unknown: record.GetUnknownFields()}
 	for _, store := range record.Stores {
 		if _, isKnown := pb.StoreState_name[int32(store.State)]; !isKnown {
 			return fmt.Errorf("object store %q has the unknown state %d", store.Name, store.State)

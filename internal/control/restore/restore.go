@@ -347,7 +347,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	state.FormatVersion, state.Upgrade = base.RaiseFormatVersion(max(r.formatVersion, cmp.Or(r.replaced, base).FormatVersion))
 	state.GenerationID = uint64(placeholder)
 	// The other stores must join again, and until then have only their heads.
-	state.Stores.RetainsFlushes = state.Permits(cluster.FormatVersion6) && base.Stores.HasSecondCopy()
+	state.Stores.RetainsFlushes = state.Permits(cluster.FormatVersion6) && base.Stores.HasSecondCopy() && !hasEndedRetention(base, r.candidates)
 	state.Tokens = r.mergeRevocations(base)
 	r.result.DisabledRetention, r.result.DisabledRules = 0, nil
 	if len(risks) > 0 {

@@ -57,7 +57,7 @@ func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State)
 	if count := revertedCount.Load(); count > 0 && !r.canReplayFlushes(base, stored) {
 		risk := fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
 			count, stored.Generation, stored.Revision)
-		if base.Stores.RetainsFlushes && !hasEndedRetention(stored, r.candidates) {
+		if base.Stores.RetainsFlushes && !hasEndedRetention(base, r.candidates) {
 			risk += "; the journals have kept the writes and deletions since the last store left, but not the undos, preferences and snapshots"
 		}
 		risks = append(risks, risk)
@@ -106,10 +106,10 @@ func (r *restorer) isStoreMoved(ctx context.Context, stored *cluster.State) (boo
 	return !isUsed, err
 }
 
-// hasEndedRetention reports whether a replica may have freed flushes that stored lacks, which it does without the config store if it needs the space.
-func hasEndedRetention(stored *cluster.State, candidates []candidate) bool {
-	return slices.ContainsFunc(candidates, func(other candidate) bool {
-		return !other.state.Stores.RetainsFlushes && !lineage.PermitsDeletionsOf(stored, other.state)
+// hasEndedRetention reports whether a replica has ended the retention of flushes in base, which it does without the config store if it needs the space.
+func hasEndedRetention(base *cluster.State, candidates []candidate) bool {
+	return base.Stores.RetainsFlushes && slices.ContainsFunc(candidates, func(other candidate) bool {
+		return !other.state.Stores.RetainsFlushes && other.state.Generation == base.Generation && other.state.Stores.RetentionCount == base.Stores.RetentionCount
 	})
 }
 

@@ -10,9 +10,9 @@ func (s *Store) GetUsage() *pb.JournalUsage {
 }
 
 // EndFlushRetention is cluster.ReleaseTracker.EndRetention.
-func (s *Store) EndFlushRetention() {
+func (s *Store) EndFlushRetention(id string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releases.Advance(s.releaseState)
-	s.releases.EndRetention()
+	s.releases.EndRetention(id)
 }

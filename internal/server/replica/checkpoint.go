@@ -35,8 +35,8 @@ type checkpointWriter struct {
 	isFromPeer atomic.Bool
 	// deferred is the newest state of saveOrDefer that did not fit on the disk, or nil.
 	deferred atomic.Pointer[cluster.State]
-	// omitsRetention is set while the replica frees records in spite of cluster.StoreList.RetainsFlushes.
-	omitsRetention atomic.Bool
+	// endedRetentionID is that of a cluster.StoreList.RetainsFlushes in spite of which the replica frees records. mutex guards it.
+	endedRetentionID string
 	// sizeBytes is the size of the last checkpoint that was encoded.
 	sizeBytes atomic.Int64
 }
@@ -95,7 +95,7 @@ func (w *checkpointWriter) publishState(state *cluster.State, isFromPeer bool) e
 
 // writeState requires the mutex.
 func (w *checkpointWriter) writeState(state *cluster.State) error {
-	if w.omitsRetention.Load() && state.Stores.RetainsFlushes {
+	if state.Stores.RetainsFlushes && state.GetRetentionID() == w.endedRetentionID {
 		state = state.Clone()
 		state.Stores.RetainsFlushes = false
 	}
@@ -108,11 +108,11 @@ func (w *checkpointWriter) writeState(state *cluster.State) error {
 	return nil
 }
 
-// omitRetention sets omitsRetention, and applies it to the saved checkpoint. It requires an earlier save.
-func (w *checkpointWriter) omitRetention() error {
+// omitRetention sets endedRetentionID, and applies it to the saved checkpoint. It requires an earlier save.
+func (w *checkpointWriter) omitRetention(id string) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.omitsRetention.Store(true); !w.saved.Load().Stores.RetainsFlushes {
+	if w.endedRetentionID = id; w.saved.Load().GetRetentionID() != id {
 		return nil
 	}
 	return w.writeState(w.saved.Load())
