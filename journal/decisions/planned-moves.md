@@ -104,5 +104,5 @@ Its write stall was 22 and 13 ms, with almost no CPU time charged. The join of 1
 | 128 and 16 | 3.0 | 178 | 18 | 0.13 |
 
 So the work of each node still grows with the nodes and the ranges, and the sum explains the ten minutes above. It does not explain a slow join on separate machines, where each node pays only its own part:
-by the product of nodes and ranges, that is at most 0.5 s of a core with 256 nodes, and 6 s with 896. The copies of the table were 15% of the profile, and its comparisons 6%, so a table in chunks was not built.
+by the product of nodes and ranges, that would be about 0.5 s of a core with 256 nodes, and 6 s with 896. A run with 256, including its start, was stopped unfinished after 280 s. The copies of the table were 15% of the profile, and its comparisons 6%, so a table in chunks was not built.
 The join of 32 nodes to 256 on separate machines probably waited for the takeovers of healthy nodes and for its replays. It has not been repeated.
