@@ -98,7 +98,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
 		GetLatestTime:  inc.clock.getLatestTime, GetMedianTime: inc.clock.getMedianTime, ClockReady: inc.clock.ready, ReadRootMarks: n.trees.ReadMarks,
-		OwnStatusRefused: inc.ownStatusRefused, DescribeStreams: n.describeStreams, ReadNames: n.readNames,
+		OwnStatusRefused: inc.ownStatusRefused, DescribeStreams: n.describeStreams, ReadNames: n.readNames, ListInheritedNames: n.listInheritedNames,
 		RecordOwnIDs: n.recordOwnIDs, CheckDeletions: n.checkDeletions,
 	})
 	inc.storeGate = storegate.New(n.identity, id, inc.ctx.Done())

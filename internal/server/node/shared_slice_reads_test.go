@@ -24,6 +24,8 @@ type filteringReplica struct {
 	peer.Replica
 	// ignoresLists selects the behavior of release 0.5.0.
 	ignoresLists bool
+	// mayFilter, unless nil, is closed to answer the filtered reads.
+	mayFilter chan struct{}
 
 	mutex    sync.Mutex
 	blocks   map[cluster.Position][]byte
@@ -61,6 +63,9 @@ func (r *filteringReplica) ReadSlice(ctx context.Context, request *pb.ReadSliceR
 	if request.Filter == nil {
 		<-ctx.Done()
 		return ctx.Err()
+	}
+	if r.mayFilter != nil {
+		<-r.mayFilter
 	}
 	response, err := r.filterBlocks(request)
 	if err != nil {

@@ -13,8 +13,7 @@ import (
 
 // readNames is an ingest.ReadNamesFunc. It reports the names that the unflushed mutations show first, so those need no object store.
 func (n *Node) readNames(ctx context.Context, ids []series.StreamID, report func(index int, baseName string)) error {
-	// The set becomes complete only after the replay of each slice of release 0.5.0, which compared no names.
-	areOwnNamesCompared := n.configStore.Snapshot().Settings.OwnIDs.IsComplete()
+	areOwnNamesCompared := n.areOwnNamesCompared()
 	states, release, err := n.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return err
@@ -45,6 +44,35 @@ func (n *Node) readNames(ctx context.Context, ids []series.StreamID, report func
 		}
 		return err
 	})
+}
+
+// areOwnNamesCompared reports whether every owner of an unflushed mutation has compared the names with own IDs.
+// The set becomes complete only after the replay of each slice of release 0.5.0, which compared none.
+func (n *Node) areOwnNamesCompared() bool {
+	return n.configStore.Snapshot().Settings.OwnIDs.IsComplete()
+}
+
+// listInheritedNames is an ingest.ListNamesFunc.
+func (n *Node) listInheritedNames(ctx context.Context, rangeIndex uint32) (map[series.StreamID]string, error) {
+	if len(n.configStore.Snapshot().Ranges[rangeIndex].Pending) == 0 || !n.areOwnNamesCompared() {
+		return nil, nil
+	}
+	states, release, err := n.SnapshotRanges(ctx, []uint32{rangeIndex})
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	state, err := states[0].LoadIdentities(ctx)
+	if err != nil {
+		return nil, err
+	}
+	baseNames := map[series.StreamID]string{}
+	for id, deltas := range state.Deltas {
+		if change, _ := treeread.ResolveIdentity(deltas); hasOwnName(id, change.Stream) {
+			baseNames[id] = series.Stream{ID: id, Name: change.Stream.Name}.BaseName()
+		}
+	}
+	return baseNames, nil
 }
 
 // hasOwnName reports whether an owner accepts description, which can be nil, only after a comparison with the stored name.

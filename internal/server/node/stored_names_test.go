@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/google/uuid"
@@ -14,7 +15,7 @@ import (
 )
 
 // takeOverInOutage makes the buffered mutations of streams a pending slice, and the flushed data unreadable.
-func (f *fixture) takeOverInOutage(streams ...series.Stream) {
+func (f *fixture) takeOverInOutage(streams ...series.Stream) *filteringReplica {
 	states, release, err := f.node.SnapshotStreams(f.t.Context(), series.ListIDs(streams))
 	require.NoError(f.t, err)
 	release()
@@ -26,7 +27,9 @@ func (f *fixture) takeOverInOutage(streams ...series.Stream) {
 	}
 	f.node.trees = tree.NewStore(f.node.objects, 1<<20) // The next owner has nothing cached.
 	f.refusesReads.Store(true)
-	f.inheritFilteredSlice(end.Sequence).blocks[end] = pb.Marshal(block)
+	replica := f.inheritFilteredSlice(end.Sequence)
+	replica.blocks[end] = pb.Marshal(block)
+	return replica
 }
 
 func TestLiveStreamsWithOwnIDsNeedNoObjectStoreAfterATakeover(t *testing.T) {
@@ -49,6 +52,39 @@ func TestLiveStreamsWithOwnIDsNeedNoObjectStoreAfterATakeover(t *testing.T) {
 		require.Empty(t, p.writeStream(live, 3))
 		require.Empty(t, p.writeStream(series.Stream{ID: deleted.ID, Name: "successor"}, 3))
 		require.Equal(t, series.CodeNotOwner, p.writeStream(series.Stream{ID: idle.ID, Name: "other"}, 3))
+	})
+}
+
+func TestOneReadAfterATakeoverFindsAllNamesOfARange(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		p, streams := f.connectNamingProducer(1), make([]series.Stream, 20)
+		for index := range streams {
+			streams[index] = series.Stream{ID: uuid.New(), Name: fmt.Sprint("live", index)}
+			require.Empty(t, p.writeStream(streams[index], 1))
+		}
+		replica := f.takeOverInOutage(streams...)
+		for _, stream := range streams {
+			require.Empty(t, p.writeStream(stream, 2))
+			require.Equal(t, series.CodeInvalid, p.writeStream(series.Stream{ID: stream.ID, Name: "other"}, 2))
+		}
+		require.Len(t, replica.takeRequests(), 1)
+	})
+}
+
+func TestDeletionByIDDuringTheListingOfNamesFreesItsID(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		live, deleted := series.Stream{ID: ownID, Name: "live"}, series.Stream{ID: uuid.New(), Name: "deleted"}
+		p, deleter := f.connectNamingProducer(1), f.connectNamingProducer(2)
+		require.Empty(t, p.writeStream(live, 1))
+		require.Empty(t, p.writeStream(deleted, 1))
+		replica := f.takeOverInOutage(live, deleted)
+		replica.mayFilter = make(chan struct{})
+		p.sendMutations(namedMutation{pb.Mutation_KIND_POINTS, live, 2})
+		deleter.sendMutations(namedMutation{pb.Mutation_KIND_DELETE_STREAM, series.Stream{ID: deleted.ID, Name: deleted.ID.String()}, 1})
+		close(replica.mayFilter)
+		require.Nil(t, deleter.takeRefusal())
+		require.Nil(t, p.takeRefusal())
+		require.Empty(t, p.writeStream(series.Stream{ID: deleted.ID, Name: "successor"}, 2))
 	})
 }
 

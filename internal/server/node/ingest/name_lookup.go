@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -21,6 +22,9 @@ const (
 
 // ReadNamesFunc passes report the committed base name of each of ids, or "" for a stream that has none. It can do so concurrently, and for some before it fails.
 type ReadNamesFunc func(ctx context.Context, ids []series.StreamID, report func(index int, baseName string)) error
+
+// ListNamesFunc returns the committed base names of some streams of a range. None is empty.
+type ListNamesFunc func(ctx context.Context, rangeIndex uint32) (map[series.StreamID]string, error)
 
 // nameTask reads or stores what a check of names needs. It outlives the sessions that wait for it.
 type nameTask struct {
@@ -132,23 +136,32 @@ func (s *Sequencer) startLookups(streams []ownedStream) (awaited []awaitedRange)
 		}
 	}
 	for _, next := range awaited {
-		s.startLookup(next.task, next.owned.Epoch, idsByRange[next.owned])
+		s.startLookup(next.task, next.owned, idsByRange[next.owned])
 	}
 	return awaited
 }
 
 // startLookup gives ids entries that delay their mutations until lookup has read their names. It requires the mutex.
-func (s *Sequencer) startLookup(lookup *nameTask, epoch uint64, ids []series.StreamID) {
+func (s *Sequencer) startLookup(lookup *nameTask, owned *ownedRange, ids []series.StreamID) {
+	epoch := owned.Epoch
 	for _, id := range ids {
 		s.names.setEntry(id, nameEntry{epoch: epoch, lookup: lookup})
 	}
-	portionCount := s.portionCount
+	portionCount, removalCount, isFirstLookup := s.portionCount, s.names.removalCount, !owned.hasListedNames
+	owned.hasListedNames = true
 	s.startNameTask(lookup, func(ctx context.Context) error {
-		return s.readNames(ctx, portionCount, ids, func(index int, baseName string) {
+		unknown := ids
+		if isFirstLookup && s.waitForPortions(ctx, portionCount) == nil {
+			listed, _ := s.config.ListInheritedNames(ctx, owned.Range) // After an error, readNames reports the cause.
+			if unknown = s.addListedNames(lookup, owned, removalCount, ids, listed); len(unknown) == 0 {
+				return nil
+			}
+		}
+		return s.readNames(ctx, portionCount, unknown, func(index int, baseName string) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if s.names.entries[ids[index]].lookup == lookup {
-				s.names.setEntry(ids[index], nameEntry{epoch: epoch, baseName: baseName})
+			if s.names.entries[unknown[index]].lookup == lookup {
+				s.names.setEntry(unknown[index], nameEntry{epoch: epoch, baseName: baseName})
 			}
 		})
 	}, func() {
@@ -158,6 +171,22 @@ func (s *Sequencer) startLookup(lookup *nameTask, epoch uint64, ids []series.Str
 			}
 		}
 	})
+}
+
+// addListedNames gives the streams of listed their entries, and returns those of ids that still wait for lookup. A stream without an
+// entry has kept its name since the start of lookup, unless nameTable.removalCount has changed: every other change needs an entry.
+func (s *Sequencer) addListedNames(lookup *nameTask, owned *ownedRange, removalCount uint64, ids []series.StreamID, listed map[series.StreamID]string,
+) (unknown []series.StreamID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.names.removalCount == removalCount && s.ranges[owned.Range] == owned {
+		for id, baseName := range listed {
+			if entry, exists := s.names.findEntry(owned, id); !exists || entry.lookup == lookup {
+				s.names.setEntry(id, nameEntry{epoch: owned.Epoch, baseName: baseName})
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool { return s.names.entries[id].lookup != lookup })
 }
 
 // readNames is a ReadNamesFunc that follows the commit of portionCount portions.

@@ -48,6 +48,8 @@ type nameTable struct {
 	restored map[series.StreamID]string
 	// version changes whenever a layout that has passed the check could fail it.
 	version uint64
+	// removalCount changes whenever a stream without an entry may lose its name.
+	removalCount uint64
 	// ownIDs is the set of the last check, and savedOwnIDs one that a checkpoint has.
 	ownIDs, savedOwnIDs ownids.Set
 	recording           *nameTask // It is nil unless IDs are being added to savedOwnIDs.
@@ -207,6 +209,7 @@ func (c *nameCheck) applyChanges(mutations []pendingMutation) {
 	for _, pending := range mutations {
 		if kind := pending.mutation.Kind; kind == pb.Mutation_KIND_DELETE_STREAM {
 			c.table.version++
+			c.table.removalCount++
 		} else if createsStreams(kind) {
 			pending.layout.namedVersion = c.table.version
 		}
@@ -263,6 +266,7 @@ func (s *Sequencer) ForgetNames() {
 	defer s.mutex.Unlock()
 	s.names.clearEntries()
 	s.names.version++
+	s.names.removalCount++
 }
 
 func (t *nameTable) clearEntries() { t.entries, t.sizeBytes = map[series.StreamID]nameEntry{}, 0 }

@@ -20,8 +20,9 @@ type ownedRange struct {
 	marks  rangeMarks
 
 	// The Sequencer's mutex guards these fields.
-	isDescribed map[series.StreamID]bool
-	load        loadMeter
+	isDescribed    map[series.StreamID]bool
+	hasListedNames bool
+	load           loadMeter
 }
 
 // ApplyChanges starts to serve the changed ranges that were assigned to the journal, and

@@ -53,6 +53,8 @@ type SequencerConfig struct {
 	OwnStatusRefused task.Signal
 	DescribeStreams  DescribeFunc
 	ReadNames        ReadNamesFunc
+	// ListInheritedNames lets one read serve all live streams of a range after a takeover.
+	ListInheritedNames ListNamesFunc
 	// RecordOwnIDs adds ids to the cluster's set, and returns that once a checkpoint has it.
 	RecordOwnIDs func(ctx context.Context, ids []series.StreamID) (ownids.Set, error)
 }
