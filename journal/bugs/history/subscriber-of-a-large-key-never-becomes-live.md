@@ -27,3 +27,6 @@ Until the replay had ended, it left the catch-up a third of a core ([S57](../../
 **Tests.** `TestCatchUpRepeatsNoEarlierWriteOfTheSameFlush`, `TestCatchUpOfManyStreamsNeedsFewRoundTrips` and `TestWriteHistoryCoversEveryLaterWrite`.
 
 **Cost.** A node with subscribers decodes the timestamps of each write once more. Catch-ups can use about 100 MiB more. After a replay, a catch-up can repeat a deletion of the slice, and the points that follow it.
+
+**Still open.** An independent model tester ran two clusters on four cores, with a key of 40,000 streams and repeated kills. Its catch-ups waited for admission slots, and delivered about 60 streams a second until the replay ended.
+That was before subscriptions had [their own share](shedding-starves-subscriptions.md), and was not repeated. With one cluster on those cores and two kills, 40,000 streams at 1 Hz were at most 7 s behind, also while an outage kept the slices pending.
