@@ -53,26 +53,45 @@ func (n *Node) areOwnNamesCompared() bool {
 }
 
 // listInheritedNames is an ingest.ListNamesFunc.
-func (n *Node) listInheritedNames(ctx context.Context, rangeIndex uint32) (map[series.StreamID]string, error) {
+func (n *Node) listInheritedNames(ctx context.Context, rangeIndex uint32, ids []series.StreamID, report func(baseNames map[series.StreamID]string)) error {
 	if len(n.configStore.Snapshot().Ranges[rangeIndex].Pending) == 0 || !n.areOwnNamesCompared() {
-		return nil, nil
+		return nil
 	}
 	states, release, err := n.SnapshotRanges(ctx, []uint32{rangeIndex})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer release()
 	state, err := states[0].LoadIdentities(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	baseNames := map[series.StreamID]string{}
+	journaled, stored := map[series.StreamID]string{}, map[series.StreamID]string{}
 	for id, deltas := range state.Deltas {
 		if change, _ := treeread.ResolveIdentity(deltas); hasOwnName(id, change.Stream) {
-			baseNames[id] = series.Stream{ID: id, Name: change.Stream.Name}.BaseName()
+			journaled[id] = series.Stream{ID: id, Name: change.Stream.Name}.BaseName()
 		}
 	}
-	return baseNames, nil
+	for _, id := range ids {
+		if change, _ := treeread.ResolveIdentity(state.Deltas[id]); journaled[id] == "" && !change.DeletesStream {
+			stored[id] = ""
+		}
+	}
+	if report(journaled); len(stored) == 0 {
+		return nil
+	}
+	streams, err := n.trees.ListStreams(ctx, state, func(stream series.Stream) bool {
+		_, isRequested := stored[stream.ID]
+		return isRequested
+	})
+	if err != nil {
+		return err
+	}
+	for _, stream := range streams {
+		stored[stream.ID] = stream.BaseName()
+	}
+	report(stored)
+	return nil
 }
 
 // hasOwnName reports whether an owner accepts description, which can be nil, only after a comparison with the stored name.

@@ -113,18 +113,3 @@ func TestKnownIssueIdleStreamWithAnOwnIDWaitsForTheObjectStore(t *testing.T) {
 		expectedfailure.RequireFailure(t, err, check)
 	})
 }
-
-func TestKnownIssueOwnIDsWaitForThePendingSlice(t *testing.T) {
-	runWithNode(t, func(t *testing.T, f *fixture) {
-		p, live := f.connectNamingProducer(1), series.Stream{ID: ownID, Name: "live"}
-		require.Empty(t, p.writeStream(live, 1))
-		mayFilter := make(chan struct{})
-		defer close(mayFilter)
-		f.takeOverInOutage(live).mayFilter = mayFilter
-		var err error
-		if code := p.writeStream(live, 2); code != "" {
-			err = series.Errorf(code, "the write waits for a read of the slice")
-		}
-		expectedfailure.RequireFailure(t, err, "waits for a read")
-	})
-}

@@ -17,4 +17,4 @@
 
 Only two runs each of the first and the third row alternated. The spread is larger than any gain, so the stall stays a known issue. Each range still needs one read, for which a replica decodes the layouts of whole segments.
 
-**Tests.** `TestOneReadAfterATakeoverFindsAllNamesOfARange` and `TestDeletionByIDDuringTheListingOfNamesFreesItsID`. `TestKnownIssueOwnIDsWaitForThePendingSlice` is an expected failure.
+**Tests.** `TestOneReadAfterATakeoverFindsAllNamesOfARange` and `TestDeletionByIDDuringTheListingOfNamesFreesItsID`. `TestKnownIssueOwnIDWaitsForTheNamesOfAPendingSlice` is an expected failure.

@@ -23,8 +23,9 @@ const (
 // ReadNamesFunc passes report the committed base name of each of ids, or "" for a stream that has none. It can do so concurrently, and for some before it fails.
 type ReadNamesFunc func(ctx context.Context, ids []series.StreamID, report func(index int, baseName string)) error
 
-// ListNamesFunc returns the committed base names of some streams of a range. None is empty.
-type ListNamesFunc func(ctx context.Context, rangeIndex uint32) (map[series.StreamID]string, error)
+// ListNamesFunc passes report the committed base names of some streams of a range, in up to two calls. Those can
+// include any of ids. Only one of those can have the empty name, which means that it has none.
+type ListNamesFunc func(ctx context.Context, rangeIndex uint32, ids []series.StreamID, report func(baseNames map[series.StreamID]string)) error
 
 // nameTask reads or stores what a check of names needs. It outlives the sessions that wait for it.
 type nameTask struct {
@@ -152,8 +153,10 @@ func (s *Sequencer) startLookup(lookup *nameTask, owned *ownedRange, ids []serie
 	s.startNameTask(lookup, func(ctx context.Context) error {
 		unknown := ids
 		if isFirstLookup && s.waitForPortions(ctx, portionCount) == nil {
-			listed, _ := s.config.ListInheritedNames(ctx, owned.Range) // After an error, readNames reports the cause.
-			if unknown = s.addListedNames(lookup, owned, removalCount, ids, listed); len(unknown) == 0 {
+			_ = s.config.ListInheritedNames(ctx, owned.Range, ids, func(listed map[series.StreamID]string) { // After an error, readNames reports the cause.
+				unknown = s.addListedNames(lookup, owned, removalCount, ids, listed)
+			})
+			if len(unknown) == 0 {
 				return nil
 			}
 		}
@@ -179,11 +182,10 @@ func (s *Sequencer) addListedNames(lookup *nameTask, owned *ownedRange, removalC
 ) (unknown []series.StreamID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.names.removalCount == removalCount && s.ranges[owned.Range] == owned {
-		for id, baseName := range listed {
-			if entry, exists := s.names.findEntry(owned, id); !exists || entry.lookup == lookup {
-				s.names.setEntry(id, nameEntry{epoch: owned.Epoch, baseName: baseName})
-			}
+	isCurrent := s.names.removalCount == removalCount && s.ranges[owned.Range] == owned
+	for id, baseName := range listed {
+		if entry, exists := s.names.findEntry(owned, id); entry.lookup == lookup || !exists && isCurrent && baseName != "" {
+			s.names.setEntry(id, nameEntry{epoch: owned.Epoch, baseName: baseName})
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id series.StreamID) bool { return s.names.entries[id].lookup != lookup })
