@@ -12,7 +12,7 @@
 | --- | --- |
 | Before the names were journaled, and before the [shared reads of slices](../storage/queries-of-a-large-pending-key.md) | 0.84, 0.96, 1.4, 3.3 |
 | With those changes | 1.9, 1.9; and with only the shared reads 2.6, 2.7 |
-| With this fix | 0.63, 0.71, 1.4, 2.1 |
+| With this fix | 0.63, 0.71, 1.4, 2.1; in its final form 1.0, 2.3 |
 | Derived IDs | 0.18, 0.28, 0.51 |
 
 Only two runs each of the first and the third row alternated. The spread is larger than any gain, so the stall stays a known issue. Each range still needs one read, for which a replica decodes the layouts of whole segments.
