@@ -6,7 +6,7 @@ import (
 )
 
 var (
-	declaredTagKeys = []string{"id_code", "definition", "layout_start", "quantity", "user_factor", "integer", "scale", "offset", "angle_offset"}
+	declaredTagKeys = []string{"id_code", "definition", "layout_start", "layout_time", "quantity", "user_factor", "integer", "scale", "offset", "angle_offset"}
 	bitTagPattern   = regexp.MustCompile(`^bit(1[0-5]|[0-9])$`)
 )
 

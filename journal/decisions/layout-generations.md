@@ -15,6 +15,9 @@ Independent model testers showed streams that had 400 kV and then 220 kV. The th
 | A saved time in the schema, and CFGCNT to select another collector's generation | Built in 2d1fa27b. A lagging collector of a device with a constant count mixed two periods |
 | The time of the generation's first stored frame as a tag | Built in 93083d8e. The capture of a gap before that frame, or a wrong clock, took the former streams |
 | The CFGCNT of the layout in between as a tag, or for a constant count its start | Chosen |
+| The existence of a layout's streams as the sign of a use before the collector's history | Rejected without building it. It also fits another collector that was a moment earlier |
+| The time of their first point as that sign | Rejected without building it. It needs the scope `read`, and retention changes it |
+| The tag `layout_time` as that sign | Chosen |
 | A lookup of later generations at each start | Rejected without building it. It would help a collector that was down during a change, but every restart would need the metadata of each device with a digital word |
 
 The first configuration of a device has no time in its schema, so a device that never changes has the spool records of 0.5.0. The [bug's entry](../bugs/collector/returning-layout-continues-former-streams.md) has the costs and the tests.

@@ -15,6 +15,8 @@ import (
 const (
 	// layoutStartTag has period.Boundary in the streams of a later generation.
 	layoutStartTag = "layout_start"
+	// layoutTimeTag has the time at which the creator of a stream first received its layout. Releases up to 0.5.0 did not set it.
+	layoutTimeTag = "layout_time"
 	// probedGenerationCount is the number of generations in one lookup. A change of a channel's definition can leave gaps among their streams.
 	probedGenerationCount = 8
 	// Beyond maxPeriodCount, a group forgets its oldest period whose layout has a later one.
@@ -30,6 +32,8 @@ type layout struct {
 	changeCount uint16
 	// formatFirstName returns the name of the first stream of a generation above 0. It is nil if the group has no such streams.
 	formatFirstName func(generation int) string
+	// findInitialStream returns the first stream of generation 0, or nil if it does not exist.
+	findInitialStream func(ctx context.Context) (*series.Stream, error)
 }
 
 // period is a time in which a group has had one layout and one CFGCNT. It lasts until the next one.
@@ -108,10 +112,7 @@ func (l layout) proposePeriod(periods []period, start int64) (_ period, isRecord
 		return proposed, earlier[last].ChangeCount == l.changeCount
 	}
 	if slices.ContainsFunc(earlier, func(next period) bool { return next.Key == l.key }) {
-		between := earlier[len(earlier)-1]
-		if proposed.Boundary = fmt.Sprint(between.Start); between.ChangeCount < l.changeCount {
-			proposed.Boundary += fmt.Sprint("/", between.ChangeCount)
-		}
+		proposed.Boundary = l.formatBoundary(earlier[len(earlier)-1])
 		for _, other := range periods {
 			if other.Key == l.key {
 				proposed.Generation = max(proposed.Generation, other.Generation+1)
@@ -121,11 +122,55 @@ func (l layout) proposePeriod(periods []period, start int64) (_ period, isRecord
 	return proposed, false
 }
 
+// formatBoundary returns period.Boundary for a use of l that follows between.
+func (l layout) formatBoundary(between period) string {
+	if between.ChangeCount < l.changeCount {
+		return fmt.Sprint(between.Start, "/", between.ChangeCount)
+	}
+	return fmt.Sprint(between.Start)
+}
+
+// formatLayoutTime returns the value of layoutTimeTag for a configuration that has applied since start.
+func (r *Resolver) formatLayoutTime(deviceName string, start int64) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return fmt.Sprint(cmp.Or(start, r.histories[deviceName].FirstTime))
+}
+
+// lookUpStream returns nil if no stream has that name.
+func (r *Resolver) lookUpStream(ctx context.Context, name string) (*series.Stream, error) {
+	stored, err := r.claimStreams(ctx, []series.Stream{series.Named(name)})
+	if err != nil {
+		return nil, err
+	}
+	return stored[0], nil
+}
+
+// hasEarlierUse reports whether the streams of generation were created for a use of l before betweenStart, when the group had another layout.
+// Their existence alone also fits another collector that has received the same change. Without layoutTimeTag that is unknown:
+// a collector, whose frames are recent, then avoids them, and an import, whose capture can be as old as they are, continues them.
+func (r *Resolver) hasEarlierUse(ctx context.Context, l layout, generation int, betweenStart int64) (_ bool, err error) {
+	var stored *series.Stream
+	if generation == 0 {
+		stored, err = l.findInitialStream(ctx)
+	} else {
+		stored, err = r.lookUpStream(ctx, l.formatFirstName(generation))
+	}
+	if stored == nil {
+		return false, err
+	}
+	if layoutTime, err := strconv.ParseInt(stored.Tags[layoutTimeTag], 10, 64); err == nil {
+		return layoutTime < betweenStart, nil
+	}
+	return generation == 0 && !r.isImport, nil
+}
+
 // resolveGenerations returns the period of each of layouts, which are those of a configuration that has applied since start.
 // A group without members matters only if it has had some.
 func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, layouts []layout, start int64) ([]period, error) {
 	proposed := make([]period, len(layouts))
 	var added, probed []int
+	previousPeriods := map[int]period{} // For each of layouts that replaces another.
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
 	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), len(history) == 0 && !r.isImport
@@ -137,6 +182,11 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		}
 		if current.formatFirstName != nil {
 			probed = append(probed, index)
+			if count := countPeriodsUntil(periods, start); start > 0 && count > 0 && periods[count-1].Key != current.key {
+				previous := periods[count-1]
+				previous.Start = cmp.Or(previous.Start, r.histories[deviceName].FirstTime)
+				previousPeriods[index] = previous
+			}
 		}
 		if current.formatFirstName != nil || len(periods) > 0 {
 			added = append(added, index)
@@ -167,6 +217,15 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 			}
 		}
 		probed = raised
+	}
+	for index, previous := range previousPeriods { // The history can lack an earlier use.
+		isUsed, err := r.hasEarlierUse(ctx, layouts[index], proposed[index].Generation, previous.Start)
+		if err != nil {
+			return nil, err
+		}
+		if isUsed {
+			proposed[index].Generation, proposed[index].Boundary = proposed[index].Generation+1, layouts[index].formatBoundary(previous)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -33,8 +33,22 @@ func newOrderedChannels(group, key string, changeCount uint16, members []*channe
 	return created
 }
 
+// findUnnamedStream is layout.findInitialStream for the members of kind. Their plain names can belong to other positions.
+func (r *Resolver) findUnnamedStream(ctx context.Context, kind positionGroup) (*series.Stream, error) {
+	first, hash, candidates := *kind.members[0], formatHash(kind.positions), kind.listCandidates()
+	first.definition += hash
+	stored, err := r.claimStreams(ctx, append([]series.Stream{series.Named(first.key), series.Named(first.formatAlternateName(first.key))}, candidates...))
+	if err != nil {
+		return nil, err
+	}
+	if plain := stored[0]; plain != nil && (getPositionsHash(plain.Tags[definitionTag]) == hash || kind.findPositionsOwner(candidates, stored[2:]) == earlierStreams) {
+		return plain, nil
+	}
+	return stored[1], nil
+}
+
 // listEqualChannels returns the groups of the channels of kind that share a name, and those of formerGroups that have ceased to.
-func listEqualChannels(kind positionGroup, formerGroups []string) (groups []orderedChannels) {
+func (r *Resolver) listEqualChannels(kind positionGroup, formerGroups []string) (groups []orderedChannels) {
 	prefix, membersByGroup := kind.stem+equalNameSeparator, map[string][]*channel{}
 	for _, group := range formerGroups {
 		if strings.HasPrefix(group, prefix) {
@@ -51,7 +65,9 @@ func listEqualChannels(kind positionGroup, formerGroups []string) (groups []orde
 		if len(members) == 1 { // Its name identifies it.
 			members = nil
 		}
-		groups = append(groups, newOrderedChannels(group, key, kind.changeCount, members))
+		equal := newOrderedChannels(group, key, kind.changeCount, members)
+		equal.findInitialStream = func(ctx context.Context) (*series.Stream, error) { return r.lookUpStream(ctx, members[0].key) }
+		groups = append(groups, equal)
 	}
 	return groups
 }
@@ -66,8 +82,9 @@ func (r *Resolver) addOrders(ctx context.Context, deviceName string, streams []s
 	var groups []orderedChannels
 	for _, kind := range kinds {
 		if !kind.isNamedWord {
-			groups = append(groups, newOrderedChannels(kind.stem, formatHash(kind.positions), kind.changeCount, kind.members))
-			groups = append(groups, listEqualChannels(kind, formerGroups)...)
+			unnamed := newOrderedChannels(kind.stem, formatHash(kind.positions), kind.changeCount, kind.members)
+			unnamed.findInitialStream = func(ctx context.Context) (*series.Stream, error) { return r.findUnnamedStream(ctx, kind) }
+			groups = append(append(groups, unnamed), r.listEqualChannels(kind, formerGroups)...)
 		}
 	}
 	layouts := make([]layout, len(groups))
@@ -78,8 +95,12 @@ func (r *Resolver) addOrders(ctx context.Context, deviceName string, streams []s
 	if err != nil {
 		return err
 	}
+	layoutTime := r.formatLayoutTime(deviceName, start)
 	for index, group := range groups {
 		for _, member := range group.members {
+			for _, stream := range member.streams {
+				stream.Tags[layoutTimeTag] = layoutTime
+			}
 			if periods[index].Generation > 0 {
 				member.definition += hashGeneration(group.key, periods[index].Generation)
 				for _, stream := range member.streams {

@@ -130,12 +130,14 @@ func TestFormerPositionsWithAnotherChangeCountGetOtherStreams(t *testing.T) {
 }
 
 // Each letter is a channel or a station that only its order identifies, and CFGCNT never changes.
+var orderedConfigBuilders = map[string]func(string) *c37118.Config{
+	"unnamed channels": func(letters string) *c37118.Config { return buildChannels(strings.Repeat("a", len(letters))) },
+	"equal channels":   func(letters string) *c37118.Config { return buildChannels(strings.Repeat("X", len(letters))) },
+	"equal stations":   func(letters string) *c37118.Config { return buildStations(slices.Repeat([]uint16{7}, len(letters))...) },
+}
+
 func TestReturningLayoutGetsOtherStreams(t *testing.T) {
-	for kind, buildConfig := range map[string]func(string) *c37118.Config{
-		"unnamed channels": func(letters string) *c37118.Config { return buildChannels(strings.Repeat("a", len(letters))) },
-		"equal channels":   func(letters string) *c37118.Config { return buildChannels(strings.Repeat("X", len(letters))) },
-		"equal stations":   func(letters string) *c37118.Config { return buildStations(slices.Repeat([]uint16{7}, len(letters))...) },
-	} {
+	for kind, buildConfig := range orderedConfigBuilders {
 		for _, history := range [][]string{{"ab", "b", "bc", "dbc", "db", "edb"}, {"a", "ba", "cba", "ca"}, slices.Repeat([]string{"ab", "cde"}, maxPeriodCount)} {
 			catalog, directories, isUsed := newFakeCatalog(), []vfs.FS{newDirectory(t, nil), newDirectory(t, nil)}, map[string]bool{}
 			for _, letters := range history {
@@ -177,6 +179,11 @@ func TestCapturesAndBacklogsSelectTheGenerationOfTheirTime(t *testing.T) {
 func (c *fakeCatalog) resolveFirstPhasor(t *testing.T, r *Resolver, letters string, changeCount uint16, frameTime int64) string {
 	config := buildChannels(letters)
 	config.Stations[0].ChangeCount = changeCount
+	return c.resolveFirstStream(t, r, config, frameTime)
+}
+
+// resolveFirstStream passes config to r, creates its streams, and returns the name of the first one after the status.
+func (c *fakeCatalog) resolveFirstStream(t *testing.T, r *Resolver, config *c37118.Config, frameTime int64) string {
 	config = transmitConfig(t, c37118.TypeConfig3, config)
 	streams, err := r.ResolveStreams(t.Context(), series.Named("site"), config, c37118.TypeConfig3, r.RecordConfig("site", config, frameTime))
 	require.NoError(t, err)
@@ -213,12 +220,52 @@ func TestGenerationIsFoundBeforeItsFirstStoredFrame(t *testing.T) {
 	}
 }
 
-func TestKnownIssueHistoryBeginsBetweenTwoUsesOfALayout(t *testing.T) {
+// A second collector starts in each period in turn. It resolves each configuration first, last, or as the only collector.
+func TestHistoryBeginsBetweenTwoUsesOfALayout(t *testing.T) {
+	for kind, buildConfig := range orderedConfigBuilders {
+		for _, counts := range [][]int{{2, 3, 2, 3, 2}, {3, 2, 3}, {3, 4, 2, 4, 3, 2}} {
+			for _, mode := range []string{"first", "last", "only", "upgrade"} {
+				for startIndex := range counts {
+					if mode == "upgrade" && startIndex != 1 {
+						continue
+					}
+					catalog, isUsed := newFakeCatalog(), map[string]bool{}
+					resolvers := []*Resolver{catalog.createResolver()}
+					for index, count := range counts {
+						if index == startIndex {
+							added := catalog.createResolver()
+							resolvers = map[string][]*Resolver{"first": {added, resolvers[0]}, "last": {resolvers[0], added}, "only": {added}, "upgrade": {added}}[mode]
+							if mode == "upgrade" {
+								catalog.removePositionHashes()
+								catalog.deleteTags(layoutTimeTag)
+							}
+						}
+						var names []string
+						for offset, r := range resolvers {
+							names = append(names, catalog.resolveFirstStream(t, r, buildConfig(strings.Repeat("a", count)), int64(100+100*index+offset)))
+						}
+						description := fmt.Sprintf("%s: %v: %s from %d: period %d", kind, counts, mode, startIndex, index)
+						// A collector that starts with a return sees no change, as in TestKnownIssueExchangedEqualChannels.
+						if index == startIndex && mode != "last" && slices.Contains(counts[:index], count) {
+							break
+						}
+						require.Equal(t, names[0], names[len(names)-1], description)
+						require.False(t, isUsed[names[0]], "%s continues %s", description, names[0])
+						isUsed[names[0]] = true
+					}
+				}
+			}
+		}
+	}
+}
+
+// The later collector has no period of the group, because it has had no members.
+func TestKnownIssueHistoryBeginsWithoutOrderedChannels(t *testing.T) {
 	catalog := newFakeCatalog()
-	former, later := catalog.resolveFirstPhasor(t, catalog.createResolver(), "ab", 0, 100), catalog.createResolver()
-	catalog.resolveFirstPhasor(t, later, "abc", 1, 200)
+	former, later := catalog.resolveFirstPhasor(t, catalog.createResolver(), "XX", 0, 100), catalog.createResolver()
+	catalog.resolveFirstPhasor(t, later, "X", 1, 200)
 	var err error
-	if catalog.resolveFirstPhasor(t, later, "bc", 2, 300) == former {
+	if catalog.resolveFirstPhasor(t, later, "XX", 2, 300) == former {
 		err = fmt.Errorf("another channel continues %s", former)
 	}
 	expectedfailure.RequireFailure(t, err, "another channel continues")

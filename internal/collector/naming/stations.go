@@ -58,9 +58,9 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 		plan.totals[identity]++
 		plan.baseNames[identity.base], plan.changeCounts[identity] = true, max(plan.changeCounts[identity], int(station.ChangeCount))
 	}
-	_, err := r.claimStationNames(ctx, plan) // The owners show whether a single station has had an equal one.
+	initialNames, err := r.claimStationNames(ctx, plan) // The owners show whether a single station has had an equal one.
 	if err == nil {
-		err = r.resolveStationGenerations(ctx, plan)
+		err = r.resolveStationGenerations(ctx, plan, initialNames)
 	}
 	if err != nil {
 		return nil, err
@@ -74,8 +74,8 @@ func (r *Resolver) assignStationNames(ctx context.Context, device series.Stream,
 	return names, err
 }
 
-// resolveStationGenerations fills plan.periods.
-func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPlan) error {
+// resolveStationGenerations fills plan.periods. initialNames has the name of each station in generation 0.
+func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPlan, initialNames []string) error {
 	var identities []stationIdentity
 	var layouts []layout
 	r.mutex.Lock()
@@ -88,6 +88,9 @@ func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPl
 			formatFirstName: func(generation int) string {
 				return getStreamPrefix(plan.device) + identity.formatOrderedName(1, total, generation) + "/status"
 			},
+			findInitialStream: func(ctx context.Context) (*series.Stream, error) {
+				return r.lookUpStream(ctx, r.getInitialStatusName(plan, identity, initialNames))
+			},
 		})
 	}
 	r.mutex.Unlock()
@@ -96,6 +99,20 @@ func (r *Resolver) resolveStationGenerations(ctx context.Context, plan stationPl
 		plan.periods[identities[index]] = resolved
 	}
 	return err
+}
+
+// getInitialStatusName returns the first status stream that was created for the present number of stations with identity.
+// That can have a plain name, although another number has since ended the use of those.
+func (r *Resolver) getInitialStatusName(plan stationPlan, identity stationIdentity, initialNames []string) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	prefix := getStreamPrefix(plan.device)
+	if name := prefix + identity.base + "/status"; r.definitions[name] == strconv.Itoa(plan.totals[identity]) &&
+		r.owners[plan.device.Name+"/"+identity.base] == strconv.Itoa(int(identity.idCode)) {
+		return name
+	}
+	index := slices.IndexFunc(plan.config.Stations, func(station c37118.Station) bool { return getIdentity(station) == identity })
+	return prefix + initialNames[index] + "/status"
 }
 
 // claimStationNames asks the cluster until the owner of each proposed name is known.
@@ -111,6 +128,9 @@ func (r *Resolver) claimStationNames(ctx context.Context, plan stationPlan) ([]s
 			identity := getIdentity(config.Stations[index])
 			if boundary := plan.periods[identity].Boundary; boundary != "" {
 				status.Tags[layoutStartTag] = boundary
+			}
+			if plan.totals[identity] > 1 || strings.HasPrefix(names[index], identity.formatOrderedName(1, 1, 0)) {
+				status.Tags[layoutTimeTag] = r.formatLayoutTime(device.Name, plan.start)
 			}
 			if plan.totals[identity] > 1 {
 				status.Tags[definitionTag] = strconv.Itoa(plan.totals[identity])

@@ -23,6 +23,6 @@ A collector of 0.5.0 that sends the spool of a later one gives new streams the t
 
 **What remains.** A collector that receives no configuration in between sees the same bytes as without any change, apart from CFGCNT, which unrelated changes raise too. That is the case of an exchange of two equal channels.
 With a constant CFGCNT, a wrong clock can still select another generation.
-A collector whose history begins between two uses of a layout takes the second for the first. The first streams record no time, and their existence alone also fits another collector that was a moment earlier. Giving them such a tag has not been tried.
+A collector whose history begins between two uses of a layout has [its own entry](history-begins-between-two-uses-of-a-layout.md).
 
 **Tests.** `TestReturningLayoutGetsOtherStreams`, `TestLayoutThatReturnsDuringAnOutageGetsOtherStreams`, `TestInsertedEqualStationContinuesNoStreams`, `TestEqualStationsOfAnEarlierReleaseKeepTheirStreams`, `TestCapturesAndBacklogsSelectTheGenerationOfTheirTime`, `TestGenerationIsFoundBeforeItsFirstStoredFrame`.
