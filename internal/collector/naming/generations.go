@@ -173,7 +173,7 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	previousPeriods := map[int]period{} // For each of layouts that replaces another.
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
-	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), len(history) == 0 && !r.isImport
+	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), len(history) == 0
 	for index, current := range layouts {
 		var isRecorded bool
 		periods := history[current.group]
@@ -208,7 +208,16 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		for position, index := range probed {
 			known := proposed[index].Generation
 			for offset, stream := range stored[position*probedGenerationCount:][:probedGenerationCount] {
-				if stream != nil && layouts[index].followsBoundary(stream.Tags[layoutStartTag], startTime, isNewDevice) {
+				if stream == nil {
+					continue
+				}
+				byCount, byTime := layouts[index].followsBoundary(stream.Tags[layoutStartTag], startTime)
+				if r.isImport && byCount != byTime {
+					return nil, fmt.Errorf("the layout of %s has had several uses, and CFGCNT %d and the time %d select different ones "+
+						"(tag %s: %s): import with another --prefix", layouts[index].group, layouts[index].changeCount, startTime, layoutStartTag, stream.Tags[layoutStartTag])
+				}
+				// A CFGCNT is more reliable than the clock of a device. But a device can reset it, so for a collector that is new to the device, either suffices.
+				if byCount || byTime && isNewDevice {
 					proposed[index].Generation, proposed[index].Boundary = known+1+offset, stream.Tags[layoutStartTag]
 				}
 			}
@@ -235,13 +244,14 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	return proposed, nil
 }
 
-// followsBoundary reports whether l, whose first frame has startTime, is not that of an earlier backlog or capture. A CFGCNT that counts is
-// more reliable than the clock of a device. But a device can reset it, so for a collector that is new to the device, either suffices.
-func (l layout) followsBoundary(boundary string, startTime int64, isNewDevice bool) bool {
+// followsBoundary reports whether l, whose first frame has startTime, is not that of an earlier backlog or capture.
+// If boundary has no CFGCNT, byCount equals byTime.
+func (l layout) followsBoundary(boundary string, startTime int64) (byCount, byTime bool) {
 	timeText, countText, hasCount := strings.Cut(boundary, "/")
 	boundaryTime, _ := strconv.ParseInt(timeText, 10, 64)
 	boundaryCount, _ := strconv.Atoi(countText)
-	return hasCount && int(l.changeCount) > boundaryCount || (!hasCount || isNewDevice) && startTime >= boundaryTime
+	byTime = startTime >= boundaryTime
+	return hasCount && int(l.changeCount) > boundaryCount || !hasCount && byTime, byTime
 }
 
 // recordPeriod requires the mutex.

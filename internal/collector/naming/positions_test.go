@@ -220,6 +220,22 @@ func TestGenerationIsFoundBeforeItsFirstStoredFrame(t *testing.T) {
 	}
 }
 
+// The device has reset its CFGCNT, or the clock of the capture is wrong. Nothing shows which.
+func TestImportRefusesACaptureWhoseCountAndTimeSelectDifferentGenerations(t *testing.T) {
+	catalog := newFakeCatalog()
+	live := catalog.createResolver()
+	for index, letters := range []string{"ab", "abc", "bc"} {
+		catalog.resolveFirstPhasor(t, live, letters, uint16(index), int64(100+100*index))
+	}
+	for changeCount, frameTime := range map[uint16]int64{0: 400, 7: 150} {
+		r, config := NewImportResolver(catalog.describeStreams), buildChannels("ab")
+		config.Stations[0].ChangeCount = changeCount
+		config = transmitConfig(t, c37118.TypeConfig3, config)
+		_, err := r.ResolveStreams(t.Context(), series.Named("site"), config, c37118.TypeConfig3, r.RecordConfig("site", config, frameTime))
+		require.ErrorContains(t, err, "select different ones")
+	}
+}
+
 // A second collector starts in each period in turn. It resolves each configuration first, last, or as the only collector.
 func TestHistoryBeginsBetweenTwoUsesOfALayout(t *testing.T) {
 	for kind, buildConfig := range orderedConfigBuilders {
