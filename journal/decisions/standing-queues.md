@@ -75,6 +75,33 @@ The 981 ms began 1.5 s before the fault. That stall and the 132 ms were not trac
 
 `distant-backlog` caught up in 1.9 s with the parent commit, and in 1.2 and 1.3 s with all changes.
 
+## Backfills beside exports
+
+The lower rate of `fleet-backfill` is no limit of the window. Its cores are saturated, and the exports now get two to three times as much done. Without them, the backfill is faster than that of the release.
+The change that gave them more was not identified.
+
+These runs alternated, with `--scale 0.125 --duration 20s` on 4 cores, and all were read back. Other work kept the host's load average between 30 and 95, so only neighboring runs compare.
+
+| Workload | Release 0.5.0 | Later build |
+| --- | --- | --- |
+| `fleet-backfill` without its exports: M points/s | 18.6; 19.9 | 24.2; 24.4 |
+| With them, while profiled: M points/s | 12.7 | 10.7; 10.7 |
+| M exported points | 68 | 133; 128 |
+| With the faster sort: M points/s | 11.6; 9.2; 15.9 | 8.3; 14.4; 14.4 |
+| M exported points | 47; 55; 69 | 111; 166; 174 |
+| CPU seconds of the replicas | 24.0; 21.9; 20.5 | 16.9; 13.3; 13.9 |
+| Stall, ms | 215; 133; 111 | 142; 100; 96 |
+| `saturation`, with the faster sort: stall, ms | 829; 426; 379 | **986; 761; 720** |
+| Its background writes, M points/s | 5.2; 5.2; 7.0 | **1.6; 5.1; 2.2** |
+| M exported points | 18; 16; 27 | 27; 53; 31 |
+| Time to the end of its replay, s | 5.3; 5.4; 3.5 | 2.2; 2.8; 2.0 |
+
+In both versions, the sort of the backfill's descending batches took half of the replicas' CPU time, and 15% of the nodes'. It now reverses each ascending sequence first, so those batches are already in order.
+In `BenchmarkSortPoints`, 20 such batches take 24 to 36 ns for each point instead of 98 to 114. One late batch in a tail takes 1.7 to 3.2 instead of 1.3 to 2.1.
+
+`saturation` remains worse than the release. In the two runs that were inspected, its longest stall began at the kill.
+The replay ends twice as soon, so it may take processors from the takeover. That was not tested.
+
 ## BBR
 
 Three effects had no explanation, and came from the host's TCP.
