@@ -205,7 +205,7 @@ The third run, with 57.8 G points. Times are in seconds.
 
 ### 256 nodes
 
-Seed 7103, with 8 nodes on each host of 4 cores. The lost site had half of the nodes. [Benchmarks](../../docs/benchmarks.md#larger-loads) has the stalls.
+Seed 7103, with 8 nodes on each host of 4 cores. The lost site had half of the nodes. Writes stalled for 2.1 s without a fault, 3.6 s for a host, 9.2 s for the site, and 49 s when all servers were without power for 14 s.
 
 | After the start of all servers, s | 50% | 90% | Last |
 | --- | --- | --- | --- |
@@ -218,9 +218,14 @@ Seed 7103, with 8 nodes on each host of 4 cores. The lost site had half of the n
 The replicas no longer delay the seals, but the stall is unchanged. The backlog saturated hosts whose pauses were not yet known, and the first plans gave up to 64,690 ranges to the few nodes that had opened a journal.
 One release took 125 s to be reclaimed. After the loss of the site, the config store answered nothing for 6 s, directly after a plan of 37,919 ranges; the cause is unknown.
 
+### Both again, at `e09d1642`
+
+The question: do the suspended suspicions, and the end of the shedding of full groups, hold at full size? The machines were new, and some replicas lost over half of their CPU time. [Benchmarks](../../docs/benchmarks.md#larger-loads) has the stalls.
+`grid-sites`, seed 7106, stalled for at most 2.1 s, and was read back without an error. The 256 nodes, seed 7105, [did not recover from their start](../bugs/cluster/false-seals-after-a-start-of-all-servers.md#the-fix-failed-at-full-size).
+
 ### What stands in the way now
 
-1. **Healthy nodes are sealed,** most of all after a start, and each seal stalls its ranges for 0.2 s or more.
+1. **Healthy nodes are sealed,** and each seal stalls its ranges for 0.2 s or more. With 256 nodes, the seals can sustain each other.
 2. **A slow host takes 10 s to be recognized** while a site is lost.
 3. **A saturated object store has no slack for replays,** and a range that replays pins the journal of its owner.
 4. **The config store pauses under plans of tens of thousands of ranges.**

@@ -16,3 +16,14 @@ The evidence is in the config store, so a coordinator that joins later waits too
 **Cost.** In those 20 s, the loss of a host stalls its ranges for 5 s, and a slow host keeps its ranges.
 
 **Not done.** The first plan does not wait for nodes that are still opening their journals.
+
+## The fix failed at full size
+
+One run at `e09d1642` had the same layout and faults, on machines that lost more CPU time. For 20 s, almost no healthy node was sealed, and the backlog drained with a worst stall of 38 s.
+The first seals for silence came when the suspension ended, while the replays had just begun. About 3,500 followed in 4.5 minutes, also after the load had ended, and writes stopped. The run was abandoned, and not read back.
+
+- The median silence of a sealed node was about 0.1 s in many intervals of 10 s, so the backoff did not hold. Why is unknown.
+- The hosts were 83% busy, and other tenants took most of the rest. Each coordinator sent about 170 MB/s, and etcd had 89 elections in 200 s.
+- In one profile of a node, `siteNodeSelector.selectChanged` took 35% of the time. It sorts all journals, sealed ones too, for each watcher of the routes at each revision, so each seal makes the next revision cost more. Decoding the watched ranges took 21%.
+
+One run each does not show whether the suspension causes this, or only postpones a chain that ended by chance before.
