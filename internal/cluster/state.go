@@ -168,7 +168,19 @@ func (s *State) ListJournals() []*Journal {
 
 // ListOpenJournals returns the open journals in the order of their creation.
 func (s *State) ListOpenJournals() []*Journal {
-	return slices.DeleteFunc(s.ListJournals(), func(journal *Journal) bool { return journal.State != Open })
+	return s.ListMatchingJournals(func(journal *Journal) bool { return journal.State == Open })
+}
+
+// ListMatchingJournals returns the journals that satisfy predicate, in the order of their creation.
+// It sorts only those, because a series of failures leaves thousands of sealed journals.
+func (s *State) ListMatchingJournals(predicate func(*Journal) bool) (journals []*Journal) {
+	for _, journal := range s.Journals {
+		if predicate(journal) {
+			journals = append(journals, journal)
+		}
+	}
+	slices.SortFunc(journals, compareCreation)
+	return journals
 }
 
 // CompareReplicaIDs orders replicas by group, and then by member.

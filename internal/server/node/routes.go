@@ -51,7 +51,8 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 	sites := siteNodeSelector{salt: cluster.JournalID(n.scheduler.Now().UnixNano()) * saltMultiplier}
 	for ctx.Err() == nil {
 		state, superseded := n.configStore.Watch()
-		update := n.getSharedRoutes(state).makeUpdate(sent)
+		shared := n.getSharedRoutes(state)
+		update := shared.makeUpdate(sent)
 		if record, checksNames := state.GetFormerNames(), state.Permits(cluster.FormatVersion6); record != sentFormerNames || checksNames != sentCheckedNames {
 			sentFormerNames, sentCheckedNames = record, checksNames
 			if checksNames && record.GetPhase() >= formernames.Listed {
@@ -60,7 +61,7 @@ func (n *Node) WatchRoutes(ctx context.Context, request *pb.WatchRoutesRequest, 
 			update.FormerNames = []byte(record)
 		}
 		if isHeartbeatDue {
-			update.SiteNodes = sites.selectChanged(state)
+			update.SiteNodes = sites.selectChanged(shared.getSites())
 		}
 		if isHeartbeatDue || len(update.Owners) > 0 || len(update.FormerNames) > 0 {
 			if err := send(update); err != nil {
@@ -104,10 +105,11 @@ func (n *Node) scheduleRouteHeartbeats(ctx context.Context, interval time.Durati
 	}
 }
 
-// sharedRoutes has what all watches derive from one state. Each result takes a pass over all ranges.
+// sharedRoutes has what all watches derive from one state. Each result takes a pass over all ranges or journals.
 type sharedRoutes struct {
 	state     *cluster.State
 	getDigest func() uint64
+	getSites  func() [][]*cluster.Journal
 
 	mutex sync.Mutex
 	// changes has the result of listChangedRoutes for each earlier state.
@@ -118,7 +120,8 @@ func (n *Node) getSharedRoutes(state *cluster.State) *sharedRoutes {
 	shared := n.sharedRoutes.Load()
 	if shared == nil || shared.state != state {
 		getDigest := sync.OnceValue(func() uint64 { return computeRoutesDigest(state) })
-		shared = &sharedRoutes{state: state, getDigest: getDigest, changes: map[*cluster.State][]*pb.OwnerRoutes{}}
+		getSites := sync.OnceValue(func() [][]*cluster.Journal { return groupOpenJournalsBySite(state) })
+		shared = &sharedRoutes{state: state, getDigest: getDigest, getSites: getSites, changes: map[*cluster.State][]*pb.OwnerRoutes{}}
 		n.sharedRoutes.Store(shared)
 	}
 	return shared
