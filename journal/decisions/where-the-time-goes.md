@@ -229,3 +229,12 @@ The question: do the suspended suspicions, and the end of the shedding of full g
 2. **A slow host takes 10 s to be recognized** while a site is lost.
 3. **A saturated object store has no slack for replays,** and a range that replays pins the journal of its owner.
 4. **The config store pauses under plans of tens of thousands of ranges.**
+
+## After the fixes for the chain of false seals
+
+The questions, which were written before the machines were started:
+
+1. Do 256 nodes with 65,536 ranges now recover from a start of all servers, and within 30 s? On one host, that many nodes saturate the cores before any fault.
+2. Does `grid-sites` keep its stalls with those fixes?
+
+The cluster is that of the last runs, because the chain appeared only at that size.

@@ -131,7 +131,7 @@ func (b *backoff) getSharedLag(isIncluded func(cluster.Location) bool) time.Dura
 // countTakeovers counts those on suspicion since the cluster last recovered, once their nodes have returned.
 // Those whose nodes may still return can be real faults, so they raise the count to at most 1.
 // One of the last recoveryTime always counts, because the first stall of a saturation precedes any shared lag.
-func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*node) (takeoverCount int) {
+func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*node) int {
 	var starts []time.Time
 	minCount := 0
 	for _, quarantine := range state.Quarantines {
@@ -146,6 +146,11 @@ func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*n
 			minCount = 1
 		}
 	}
+	return max(countSeparateTakeovers(starts), minCount)
+}
+
+// countSeparateTakeovers sorts starts, and counts those within sharedTakeoverTime as one.
+func countSeparateTakeovers(starts []time.Time) (takeoverCount int) {
 	slices.SortFunc(starts, time.Time.Compare)
 	var takeoverStart time.Time
 	for _, start := range starts {
@@ -153,7 +158,7 @@ func (b *backoff) countTakeovers(now time.Time, state *cluster.State, nodes []*n
 			takeoverCount, takeoverStart = takeoverCount+1, start
 		}
 	}
-	return max(takeoverCount, minCount)
+	return takeoverCount
 }
 
 // precedesRecovery compares no times of different coordinators.

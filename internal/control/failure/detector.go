@@ -46,7 +46,7 @@ type Detector struct {
 	// sharedPause is the usual pause that a part of the hosts reaches.
 	sharedPause time.Duration
 	backoff     backoff
-	restart     restartTracker
+	suspension  suspension
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -55,7 +55,6 @@ func (d *Detector) Observe(observation Observation) {
 	elapsed := min(max(observation.Time.Sub(d.time), 0), protocol.HeartbeatInterval)
 	d.time, d.observedTime = observation.Time, d.observedTime+elapsed
 	d.applyState(observation.State)
-	d.restart.update(d.state, elapsed)
 	d.statuses = protocol.ClassifyAllWriters(d.state, observation.Reports)
 	d.commitLatency.add(elapsed, observation.CommitLatency)
 
@@ -85,6 +84,7 @@ func (d *Detector) Observe(observation Observation) {
 		d.compareGroup(g, clusterLags, elapsed)
 	}
 	d.updateReconnectGrace(elapsed)
+	d.suspension.update(d.time, elapsed, d.nodes, d.hosts)
 }
 
 func (d *Detector) applyState(state *cluster.State) {
@@ -108,6 +108,7 @@ func (d *Detector) applyState(state *cluster.State) {
 	d.assignGroups()
 	d.assignHosts()
 	d.assignSites()
+	d.suspension.applyState(state, d.nodes)
 	for _, r := range state.ListTransferredRanges(previous) {
 		d.countRange(r.Owner, 1)
 		if previous != nil {
@@ -174,7 +175,7 @@ func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures
 		id := n.journal.ID
 		switch {
 		case d.sharesSilence(n):
-		case d.restart.exemptsFromSuspicion(n) && !n.hasExited && reported[id] == "":
+		case d.suspension.exempts(n) && !n.hasExited && reported[id] == "":
 		case d.statuses[id] == protocol.Failed && (n.hasExited || n.isSilentFor(minSharedSilence, 0, &d.backoff)):
 			const reason = "it exited, or sends nothing to a majority of its journal group"
 			failures = append(failures, cluster.Failure{Journal: id, Reason: reason, IsSuspicion: !n.hasExited})

@@ -51,6 +51,9 @@ type node struct {
 	wasSilent bool
 	// hasExited means that the replicas reported its failure before their timeout.
 	hasExited bool
+	// isSuspected means that the node has been late ever since it became a suspect. It was one for suspicionTime of that.
+	isSuspected   bool
+	suspicionTime time.Duration
 
 	// reported collects the entries of the replicas' reports during one observation.
 	reported []reportedLag

@@ -34,8 +34,10 @@ type host struct {
 	hasOpenJournal bool
 	// wasSuspected means that one of its nodes has returned from a seal on suspicion, which hid the end of a pause.
 	wasSuspected bool
-	pauses       []pause
-	longestPause time.Duration
+	// falseSuspicionStart is when the last suspicion began from which one of its nodes has recovered, or returned after a seal.
+	falseSuspicionStart time.Time
+	pauses              []pause
+	longestPause        time.Duration
 	// usualPause is longestPause, but at most pauseFactor times the second longest, so that a single one does not count.
 	usualPause time.Duration
 }
@@ -77,6 +79,7 @@ func (d *Detector) assignHosts() {
 		n.host.hasOpenJournal, d.hosts[n.domain] = true, n.host
 		if quarantine := d.state.Quarantines[n.journal.Node]; quarantine != nil && quarantine.IsSuspicion {
 			n.host.wasSuspected = true
+			n.host.recordFalseSuspicion(d.time, quarantine.Start)
 		}
 	}
 	maps.DeleteFunc(d.hosts, func(_ cluster.Location, h *host) bool { return !h.hasOpenJournal && len(h.pauses) == 0 })
