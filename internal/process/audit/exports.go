@@ -23,7 +23,7 @@ import (
 const (
 	// The first read of a stream by an actor waits for its entry, up to maxExportWait.
 	maxExportWait = time.Second
-	// An actor has firstReadBurst such entries, and then one in each firstReadInterval.
+	// An actor has firstReadBurst such entries, and then one in each firstReadInterval. Further first reads share the next of those objects.
 	firstReadBurst    = 256
 	firstReadInterval = time.Second
 	// Of its other reads, repeatedReadBurst are queued at once, and then one in each exportFlushInterval. The rest waits for a flush.
@@ -66,6 +66,8 @@ type exportRecord struct {
 type actorState struct {
 	recordCount, streamCount  int
 	firstReads, repeatedReads *rate.Limiter
+	// firstReadKeys selects the delayed records that have a first read. It is nil while queueFirstReads is not scheduled.
+	firstReadKeys map[exportKey]bool
 }
 
 // ExportRecorder records the exports of authenticated callers. A query never fails because of it.
@@ -121,14 +123,17 @@ func (r *ExportRecorder) addExport(read export) (entryTime int64) {
 		key.parameters, read.parameters = "", nil
 	}
 	record, isNew := r.updateRecord(key, read, isDelayed)
-	switch isQueued := !isDelayed && r.queueRecord(key, record); {
-	case isQueued && mustWait:
-		entryTime = r.Log.getLastTime()
-		for _, subject := range subjects {
-			r.addKnownSubject(subject, entryTime)
+	if isDelayed || !r.queueRecord(key, record) {
+		if isNew {
+			logEntry("audit pending", record.completeEntry())
 		}
-	case isNew && !isQueued:
-		logEntry("audit pending", record.completeEntry())
+		if !areKnown {
+			r.scheduleFirstRead(actor, key)
+		}
+	} else if mustWait {
+		entryTime = r.addQueuedSubjects(subjects)
+	} else if !areKnown {
+		r.addQueuedSubjects(subjects)
 	}
 	return entryTime
 }
@@ -186,6 +191,24 @@ func (r *ExportRecorder) addKnownSubject(subject uint64, entryTime int64) {
 		r.expireSubjects()
 	}
 	r.knownSubjects[subject] = entryTime
+}
+
+// addQueuedSubjects makes subjects known with the time of the last queued entry, and returns that time.
+func (r *ExportRecorder) addQueuedSubjects(subjects []uint64) (entryTime int64) {
+	entryTime = r.Log.getLastTime()
+	for _, subject := range subjects {
+		r.addKnownSubject(subject, entryTime)
+	}
+	return entryTime
+}
+
+// scheduleFirstRead has the delayed record of key queued with the next token of actor.firstReads.
+func (r *ExportRecorder) scheduleFirstRead(actor *actorState, key exportKey) {
+	if actor.firstReadKeys == nil {
+		actor.firstReadKeys = map[exportKey]bool{}
+		time.AfterFunc(actor.firstReads.Reserve().Delay(), func() { r.queueFirstReads(actor) })
+	}
+	actor.firstReadKeys[key] = true
 }
 
 func (r *ExportRecorder) expireSubjects() {
@@ -247,6 +270,18 @@ func (r *ExportRecorder) queueRecords() {
 		}
 		r.mutex.Unlock()
 	}
+}
+
+// queueFirstReads queues the records of actor.firstReadKeys. During an outage, they remain for a flush.
+func (r *ExportRecorder) queueFirstReads(actor *actorState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key := range actor.firstReadKeys {
+		if record := r.records[key]; record != nil && r.queueRecord(key, record) {
+			r.addQueuedSubjects(listSubjects(key, export{ids: slices.Collect(maps.Keys(record.streams)), hasMoreStreams: record.hasMoreStreams}))
+		}
+	}
+	actor.firstReadKeys = nil
 }
 
 // flushAndRepeat queues the records, and schedules the next flush unless the recorder is idle.

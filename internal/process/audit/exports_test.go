@@ -250,3 +250,27 @@ func TestKnownIssueKilledNodeLosesRepeatedExports(t *testing.T) {
 		expectedfailure.RequireFailure(t, err, "answered exports are stored")
 	})
 }
+
+func TestFirstReadsBeyondTheRateAreStoredWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount, readInterval = 4 * firstReadBurst, 10 * time.Millisecond
+		f, startedAt := newExportFixture(t), time.Now()
+		readAllStreams := func() {
+			for index := range streamCount {
+				f.readStream("token:job", strconv.Itoa(index), 0)
+				time.Sleep(readInterval)
+			}
+			time.Sleep(firstReadInterval + 3*storeLatency)
+		}
+		readAllStreams()
+		require.Less(t, time.Since(startedAt), exportFlushInterval)
+		require.Equal(t, streamCount, f.countStoredRequests("token:job"))
+		require.Len(t, f.listStored(selectStream(strconv.Itoa(streamCount-1))), 1)
+		// The log can divide the entries of one second into two objects.
+		objectCount := f.objectCount.Load()
+		require.LessOrEqual(t, objectCount, int64(firstReadBurst+repeatedReadBurst+2*(time.Since(startedAt)/firstReadInterval)))
+
+		readAllStreams()
+		require.LessOrEqual(t, f.objectCount.Load(), objectCount+2*repeatedReadBurst+2, "the second pass has only repetitions")
+	})
+}

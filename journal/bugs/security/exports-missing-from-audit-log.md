@@ -14,5 +14,5 @@
 The tester's two scripts pass.
 
 - **Cost:** a first read takes one more write to the object store, and up to 1 s while that fails. Dashboards now have entries. An entry has 37 bytes for each stream.
-- **Still open:** a killed node loses up to a minute of repeated reads, and of the first reads of an actor beyond 256 at once and one a second. Its own log has up to 256 of them for each actor.
+- **Still open:** a killed node loses up to a minute of repeated reads, and [a second](first-reads-beyond-the-rate.md) of the first reads of an actor beyond 256 at once and one a second. Its own log has up to 256 of them for each actor.
   `TestKnownIssueKilledNodeLosesRepeatedExports` shows it.
