@@ -64,39 +64,59 @@ func (s *nodeService) queryDevice(ctx context.Context, interval *series.Interval
 	return content, err
 }
 
-func (u *undoClient) writeDevice(ctx context.Context, start int64) {
-	for index, stream := range deviceStreams {
-		var points series.Points
-		for frame := range int64(deviceFrameCount) {
-			value := float64(frame * frame % 101)
-			if index == 0 {
-				value = float64(0x8000 * (frame % 47 / 44))
-			}
-			points.Times, points.Values = append(points.Times, start+frame*devicePeriod), append(points.Values, value)
+// submitDeviceFrames writes frameCount frames of deviceStreams[index], from firstFrame on. Frame 0 is at start.
+func (u *undoClient) submitDeviceFrames(index int, start, firstFrame, frameCount int64) *clientWrite {
+	frames := batch.Frames{ColumnCount: 1}
+	for frame := firstFrame; frame < firstFrame+frameCount; frame++ {
+		value := float64(frame * frame % 101)
+		if index == 0 {
+			value = float64(0x8000 * (frame % 47 / 44))
 		}
-		layout := producer.NewLayout([]series.Stream{stream}, u.cluster.Settings.RangeCount)
-		u.waitForWrite(ctx, u.submitWrite(func(write *producer.Write) {
-			write.AddFrames(layout, batch.Frames{ColumnCount: 1, Times: points.Times, Values: points.Values})
-		}))
+		frames.Times, frames.Values = append(frames.Times, start+frame*devicePeriod), append(frames.Values, value)
 	}
+	layout := producer.NewLayout(deviceStreams[index:index+1], u.cluster.Settings.RangeCount)
+	return u.submitWrite(func(write *producer.Write) { write.AddFrames(layout, frames) })
 }
 
-func (u *undoClient) summarizeDevice(ctx context.Context) error {
-	start := u.scheduler.Now().Add(-48 * time.Hour).Truncate(time.Minute).UnixNano()
-	interval := series.Interval{Start: start, End: start + deviceFrameCount*devicePeriod}
-	u.writeDevice(ctx, start)
-	expected, err := callUntilAnswered(ctx, u, (*nodeService).queryDevice, &interval)
-	if err != nil {
-		return err
+// writeExpiringDevice writes the device, reads its content, and sets the rules that replace the points of deviceStreams[1] by statistics.
+func (u *undoClient) writeExpiringDevice(ctx context.Context) (interval series.Interval, expected *deviceContent) {
+	c, start := u.cluster, u.scheduler.Now().Add(-48*time.Hour).Truncate(time.Minute).UnixNano()
+	c.readFlags = func(s *nodeService, ctx context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
+		return s.newPeers("").ReadFlags(ctx, streams, interval)
 	}
+	interval = series.Interval{Start: start, End: start + deviceFrameCount*devicePeriod}
+	for index := range deviceStreams {
+		u.waitForWrite(ctx, u.submitDeviceFrames(index, start, 0, deviceFrameCount))
+	}
+	expected, err := callUntilAnswered(ctx, u, (*nodeService).queryDevice, &interval)
+	c.requireNoError(err)
 	for _, rule := range []series.RetentionRule{{Prefix: "old/kept"}, {Prefix: "old/", RawAge: 24 * time.Hour, StatisticsWidth: time.Second}} {
-		if _, err := callUntilAnswered(ctx, u, (*nodeService).ChangeRetentionRule, &pb.ChangeRetentionRuleRequest{Rule: pb.NewRetentionRule(rule)}); err != nil {
+		_, err := callUntilAnswered(ctx, u, (*nodeService).ChangeRetentionRule, &pb.ChangeRetentionRuleRequest{Rule: pb.NewRetentionRule(rule)})
+		c.requireNoError(err)
+	}
+	return interval, expected
+}
+
+func isSameWindow(a, b series.Window) bool {
+	return a.Start == b.Start && a.Count == b.Count && a.Max == b.Max && math.Abs(a.Mean-b.Mean)+math.Abs(a.StdDev-b.StdDev) < 1e-9
+}
+
+// requireSummarizedDevice waits for up to timeout until deviceStreams[1] has no points. Its windows must not change.
+func (u *undoClient) requireSummarizedDevice(ctx context.Context, interval series.Interval, expected *deviceContent, timeout time.Duration) error {
+	for deadline := u.cluster.Now() + timeout; u.cluster.Now() < deadline; u.scheduler.Sleep(ctx, time.Second) {
+		actual, err := callUntilAnswered(ctx, u, (*nodeService).queryDevice, &interval)
+		if err == nil && !slices.EqualFunc(actual.Windows, expected.Windows, isSameWindow) {
+			err = fmt.Errorf("the windows are %v, expected %v", actual.Windows, expected.Windows)
+		}
+		if err != nil || actual.PointCounts[1] == 0 {
 			return err
 		}
 	}
-	isSame := func(a, b series.Window) bool {
-		return a.Start == b.Start && a.Count == b.Count && a.Max == b.Max && math.Abs(a.Mean-b.Mean)+math.Abs(a.StdDev-b.StdDev) < 1e-9
-	}
+	return fmt.Errorf("the points of %s have not expired within %v", deviceStreams[1].Name, timeout)
+}
+
+func (u *undoClient) summarizeDevice(ctx context.Context) error {
+	interval, expected := u.writeExpiringDevice(ctx)
 	c := u.cluster
 	for round := range 200 {
 		if owner := c.FindOwner(series.RangeOf(deviceStreams[c.random.IntN(2)].ID, c.Settings.RangeCount)); round < 3 && owner != nil && owner.IsRunning() {
@@ -107,7 +127,7 @@ func (u *undoClient) summarizeDevice(ctx context.Context) error {
 		switch {
 		case err != nil:
 			return err
-		case len(actual.Windows) != 30 || !slices.EqualFunc(actual.Windows, expected.Windows, isSame):
+		case len(actual.Windows) != 30 || !slices.EqualFunc(actual.Windows, expected.Windows, isSameWindow):
 			return fmt.Errorf("the windows are %v, expected %v", actual.Windows, expected.Windows)
 		case actual.PointCounts[0] != deviceFrameCount || actual.PointCounts[2] != deviceFrameCount:
 			return fmt.Errorf("the streams have %v points, expected only those of the second to expire", actual.PointCounts)
@@ -122,10 +142,36 @@ func (u *undoClient) summarizeDevice(ctx context.Context) error {
 func TestScenarioStatisticsReplacePointsThroughTakeovers(t *testing.T) {
 	settings := MakeDefaultSettings()
 	settings.NodeCount, settings.Node.FlushInterval = 3, 200*time.Millisecond
+	runScript(t, settings, func(c *Cluster) { c.runUndoClient((*undoClient).summarizeDevice) })
+}
+
+// Each deletion covers no point. Another producer writes its window during its check, and a flush separates some of those pairs.
+func TestScenarioDeletionBehindAnUncommittedWriteKeepsItsWindow(t *testing.T) {
+	const framesPerWindow = 4
+	settings := MakeDefaultSettings()
+	settings.Node.FlushInterval = 200 * time.Millisecond
 	runScript(t, settings, func(c *Cluster) {
-		c.readFlags = func(s *nodeService, ctx context.Context, streams []series.Stream, interval series.Interval) ([]*rollup.Flags, error) {
-			return s.newPeers("").ReadFlags(ctx, streams, interval)
-		}
-		c.runUndoClient((*undoClient).summarizeDevice)
+		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+			interval, expected := u.writeExpiringDevice(ctx)
+			layout := producer.NewLayout(deviceStreams[1:2], settings.RangeCount)
+			submitDeletion := func(start, end int64) *clientWrite {
+				return u.submitWrite(func(write *producer.Write) {
+					write.AddDeletion(layout, pb.Mutation_KIND_DELETE_INTERVAL, &pb.Interval{Start: start, End: end}, c.random.Uint64())
+				})
+			}
+			u.waitForWrite(ctx, submitDeletion(interval.Start, interval.End))
+			var lastDeletion, lastWrite *clientWrite
+			writer := c.startUndoClient(ctx, u.endpoint)
+			for frame := int64(0); frame < deviceFrameCount; frame += framesPerWindow {
+				lastDeletion = submitDeletion(interval.Start+frame*devicePeriod+1, interval.Start+frame*devicePeriod+2)
+				lastDeletion.mayBeInvalid = true
+				u.scheduler.Sleep(ctx, c.loop.DrawDuration(0, time.Millisecond))
+				lastWrite = writer.submitDeviceFrames(1, interval.Start, frame, framesPerWindow)
+				u.scheduler.Sleep(ctx, 5*time.Millisecond)
+			}
+			u.waitForWrite(ctx, lastDeletion)
+			u.waitForWrite(ctx, lastWrite)
+			return u.requireSummarizedDevice(ctx, interval, expected, 30*time.Second)
+		})
 	})
 }

@@ -38,18 +38,22 @@ func (c *Cluster) UndoDeletion() { c.runUndoClient((*undoClient).deleteAndUndo) 
 // runUndoClient runs script with the client of a new stream.
 func (c *Cluster) runUndoClient(script func(*undoClient, context.Context) error) {
 	err := c.runCommand("undo", time.Hour, func(ctx context.Context, endpoint *network.Endpoint) error {
-		u := &undoClient{producerClient: newProducer(c.workload, c.Settings.ProducerCount, endpoint)}
-		// No subscriber selects a name without digits.
-		u.stream = series.Named(strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(c.random.Uint64())))
-		u.layout = producer.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
-		u.queue = producer.New(producer.Config{Producer: c.random.Uint64()}, producer.NewUnassignedTable(c.Settings.RangeCount))
-		u.pendingCount = c.Settings.MaxPendingWrites // It draws no other writes.
-		u.scheduler.Go(func() { u.run(ctx) })
-		return script(u, ctx)
+		return script(c.startUndoClient(ctx, endpoint), ctx)
 	})
 	if err != nil {
 		c.Fail(checkUndo, "%v", err)
 	}
+}
+
+func (c *Cluster) startUndoClient(ctx context.Context, endpoint *network.Endpoint) *undoClient {
+	u := &undoClient{producerClient: newProducer(c.workload, c.Settings.ProducerCount, endpoint)}
+	// No subscriber selects a name without digits.
+	u.stream = series.Named(strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(c.random.Uint64())))
+	u.layout = producer.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
+	u.queue = producer.New(producer.Config{Producer: c.random.Uint64()}, producer.NewUnassignedTable(c.Settings.RangeCount))
+	u.pendingCount = c.Settings.MaxPendingWrites // It draws no other writes.
+	u.scheduler.Go(func() { u.run(ctx) })
+	return u
 }
 
 func (u *undoClient) deleteAndUndo(ctx context.Context) error {

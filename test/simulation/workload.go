@@ -54,6 +54,8 @@ type clientWrite struct {
 	submittedAt, completedAt   time.Duration
 	isComplete, isAcknowledged bool
 	isLateAttempt              bool
+	// mayBeInvalid accepts a refusal with series.CodeInvalid.
+	mayBeInvalid bool
 }
 
 // streamSet is a list of streams that a producer writes together.
@@ -188,7 +190,7 @@ func (w *workload) completeWrite(write *clientWrite) {
 	case failure == nil:
 		write.isAcknowledged = true
 		c.count("acknowledged writes")
-	case !failure.Retryable():
+	case !failure.Retryable() && (!write.mayBeInvalid || failure.Code != series.CodeInvalid):
 		c.Fail(checkNoError, "a write failed: %v", failure)
 	case failure.MayBeStored:
 		outcome = model.MayBeStored

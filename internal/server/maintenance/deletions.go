@@ -28,15 +28,21 @@ func (s *Service) ListCheckedBounds(interval series.Interval, latestTime int64) 
 // would remove whole. That includes a window whose points are due at latestTime, because it can be stored before the deletion is flushed.
 // It calls open, which returns the present stream, only if that has rollups or a rule keeps statistics. Damage is left to the flush.
 func (s *Service) CheckDeletion(ctx context.Context, id series.StreamID, bounds []int64, latestTime int64, open func() (*tree.Reader, error)) error {
-	err := s.checkBounds(ctx, id, bounds, latestTime, open)
-	if series.HasCode(err, series.CodeDataLoss) || series.HasCode(err, series.CodeNotFound) {
-		return nil
+	rules := Rules(s.ConfigStore.Snapshot().Settings.ListRetentionRules())
+	pending := &pendingDeletion{id: id, bounds: rules.selectDividingBounds(bounds, latestTime+int64(deletionMargin))}
+	if len(pending.bounds) > 0 {
+		s.pendingDeletions.addDeletion(pending)
 	}
-	return err
+	err := s.checkBounds(ctx, rules, id, bounds, latestTime, open)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) && !series.HasCode(err, series.CodeNotFound) {
+		s.pendingDeletions.removeDeletions([]series.StreamID{id}, func(other *pendingDeletion) bool { return other == pending })
+		return err
+	}
+	s.pendingDeletions.markAccepted(pending, s.Scheduler.Now())
+	return nil
 }
 
-func (s *Service) checkBounds(ctx context.Context, id series.StreamID, bounds []int64, latestTime int64, open func() (*tree.Reader, error)) error {
-	rules := Rules(s.ConfigStore.Snapshot().Settings.ListRetentionRules())
+func (s *Service) checkBounds(ctx context.Context, rules Rules, id series.StreamID, bounds []int64, latestTime int64, open func() (*tree.Reader, error)) error {
 	if !rules.keepsStatistics() {
 		if hasRollups, err := s.hasFlushedRollups(ctx, id); !hasRollups {
 			return err

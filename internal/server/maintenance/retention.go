@@ -66,7 +66,7 @@ func (s *Service) expirePoints(ctx context.Context, settings cluster.Settings, s
 			if flushError != nil {
 				return tree.NewCutoffs(cutoffs.StatisticsBefore)
 			}
-			return cutoffs
+			return s.pendingDeletions.limitCutoffs(stream.ID, cutoffs)
 		}
 		hasMore, err = pass.run(ctx, indexes, policy)
 	}
@@ -87,17 +87,26 @@ type expiryScope struct {
 // before the points became due at now. A rollup cannot be corrected, so a mutation that is still buffered would be lost, or remove its whole window.
 func (s *Service) flushBeforeExpiry(ctx context.Context, owner Owner, settings cluster.Settings, now int64) ([]uint32, error) {
 	scope, last := expiryScope{settings: settings, cutoffs: Rules(settings.ListRetentionRules()).listSummarizedCutoffs(now)}, s.flushedScope
-	for _, record := range s.ConfigStore.Snapshot().Ranges {
-		if record.Owner == owner.GetJournal().ID && len(record.Pending) == 0 {
+	ranges, journal, startTime := s.ConfigStore.Snapshot().Ranges, owner.GetJournal().ID, s.Scheduler.Now()
+	for _, record := range ranges {
+		if record.Owner == journal && len(record.Pending) == 0 {
 			scope.indexes = append(scope.indexes, record.Index)
 		}
 	}
-	if len(scope.cutoffs) == 0 || settings == last.settings && slices.Equal(scope.indexes, last.indexes) && slices.Equal(scope.cutoffs, last.cutoffs) {
+	// A range that has moved expires nothing before its replay, which includes the deletion.
+	endsWithFlush := func(deletion *pendingDeletion) bool {
+		record := ranges[series.RangeOf(deletion.id, len(ranges))]
+		return !deletion.acceptedAt.IsZero() && startTime.Sub(deletion.acceptedAt) >= deletionMargin && (record.Owner != journal || len(record.Pending) == 0)
+	}
+	deletedIDs := s.pendingDeletions.listStreams(endsWithFlush)
+	isFlushed := settings == last.settings && slices.Equal(scope.indexes, last.indexes) && slices.Equal(scope.cutoffs, last.cutoffs)
+	if len(deletedIDs) == 0 && (len(scope.cutoffs) == 0 || isFlushed) {
 		return scope.indexes, nil
 	}
 	err := owner.FlushRanges(ctx, scope.indexes)
 	if err == nil {
 		s.flushedScope = scope
+		s.pendingDeletions.removeDeletions(deletedIDs, endsWithFlush)
 	}
 	return scope.indexes, err
 }

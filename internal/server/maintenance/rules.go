@@ -41,6 +41,15 @@ func (r Rules) keepsStatistics() bool {
 	return slices.ContainsFunc(r, func(rule series.RetentionRule) bool { return rule.StatisticsWidth > 0 })
 }
 
+// selectDividingBounds returns those of bounds that can be within a window that any rule summarizes at now.
+func (r Rules) selectDividingBounds(bounds []int64, now int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(bounds), func(bound int64) bool {
+		return !slices.ContainsFunc(r, func(rule series.RetentionRule) bool {
+			return rule.StatisticsWidth > 0 && bound%int64(rule.StatisticsWidth) != 0 && bound < now-int64(rule.RawAge)
+		})
+	})
+}
+
 // endsAtSeparator takes a prefix of name. It also accepts the empty prefix, and the whole name.
 func endsAtSeparator(name, prefix string) bool {
 	return prefix == "" || prefix == name || slices.ContainsFunc([]string{"/", series.KeySeparator}, func(separator string) bool {

@@ -87,7 +87,8 @@ type Service struct {
 	expiryClock *expiryClock
 	relocations *task.Mailbox[[]string] // The objects that the collector asks to compact.
 	// flushedScope is that of the last pass of the retention whose flush has succeeded.
-	flushedScope expiryScope
+	flushedScope     expiryScope
+	pendingDeletions pendingDeletions
 }
 
 // NewService returns a Service that does nothing before Start.
