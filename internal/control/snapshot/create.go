@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -131,7 +132,8 @@ func (s *Service) setRunning(id series.SnapshotID, isRunning bool) {
 
 // DeleteAbandoned deletes the records of the failed creations of journal, until ctx ends. The
 // oldest node also deletes those of failed nodes, and the expired ones of scans. A delayed transaction can store such a record at any time.
-func (s *Service) DeleteAbandoned(ctx context.Context, journal cluster.JournalID) {
+// readWallTime returns the earliest of several clocks in Unix nanoseconds, so that one fast clock ends no scan.
+func (s *Service) DeleteAbandoned(ctx context.Context, journal cluster.JournalID, readWallTime func(context.Context) (int64, error)) {
 	isResponsible := func(state *cluster.State, record *cluster.Snapshot) bool {
 		hasFailedCreator := !record.IsComplete() && !state.IsOpen(record.Creator)
 		return record.Creator == journal || (hasFailedCreator || record.IsComplete() && series.IsScanSnapshotName(record.Name)) && state.IsOldestOpen(journal)
@@ -140,18 +142,32 @@ func (s *Service) DeleteAbandoned(ctx context.Context, journal cluster.JournalID
 		steps, _ := cluster.DeleteSnapshots(isResponsible)(state)
 		return len(steps) > 0
 	}
+	var wallTime int64
 	isAbandoned := func(state *cluster.State, record *cluster.Snapshot) bool {
-		if expiry, owner := series.ParseScanSnapshotName(record.Name); owner != "" && record.IsComplete() {
-			return isResponsible(state, record) && s.Scheduler.Now().After(expiry)
+		if record.IsComplete() && series.IsScanSnapshotName(record.Name) {
+			return isResponsible(state, record) && isExpiredScan(record, wallTime)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return isResponsible(state, record) && !s.isRunning[record.ID]
 	}
-	// Both calls fail only when ctx ends.
+	// The calls of the config store fail only when ctx ends.
 	for s.Scheduler.Sleep(ctx, abandonedCheckInterval) {
-		if _, err := s.ConfigStore.WaitUntil(ctx, hasWork); err == nil {
-			_, _ = s.ConfigStore.Update(ctx, cluster.DeleteSnapshots(isAbandoned))
+		state, err := s.ConfigStore.WaitUntil(ctx, hasWork)
+		if err != nil {
+			return
 		}
+		wallTime = 0
+		if slices.ContainsFunc(state.ListSnapshots(), func(record *cluster.Snapshot) bool { return isExpiredScan(record, s.Scheduler.Now().UnixNano()) }) {
+			if readTime, err := readWallTime(ctx); err == nil {
+				wallTime = readTime
+			}
+		}
+		_, _ = s.ConfigStore.Update(ctx, cluster.DeleteSnapshots(isAbandoned))
 	}
+}
+
+func isExpiredScan(record *cluster.Snapshot, wallTime int64) bool {
+	expiry, owner := series.ParseScanSnapshotName(record.Name)
+	return owner != "" && time.Unix(0, wallTime).After(expiry)
 }

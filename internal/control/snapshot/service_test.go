@@ -92,9 +92,22 @@ func TestRecordOfAFailedCreationIsDeleted(t *testing.T) {
 		_, err := c.service.CreateSnapshot(t.Context(), request)
 		requireCode(t, series.CodeNotFound, err)
 		require.Len(t, c.Snapshot().Snapshots, 2)
-		go c.service.DeleteAbandoned(t.Context(), journalA)
+		go c.service.DeleteAbandoned(t.Context(), journalA, nil)
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{"report"}, slices.Collect(maps.Keys(c.Snapshot().Snapshots)))
+	})
+}
+
+func TestFastClockOfTheNodeEndsNoScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clockError = 24 * time.Hour
+		c := newFakeCluster()
+		c.createSnapshot(t, series.FormatScanSnapshotName(time.Now().Add(time.Minute-clockError), 1, "token:analyst"))
+		go c.service.DeleteAbandoned(t.Context(), journalA, func(context.Context) (int64, error) { return time.Now().Add(-clockError).UnixNano(), nil })
+		time.Sleep(time.Minute - time.Second)
+		require.Len(t, c.Snapshot().Snapshots, 1)
+		time.Sleep(2 * time.Second)
+		require.Empty(t, c.Snapshot().Snapshots)
 	})
 }
 

@@ -56,7 +56,7 @@ func (c *expiryClock) estimateTime() int64 {
 }
 
 // readTime returns the time of the clock, and keeps both of its objects current. The clock advances
-// to wallTime if isConfirmed, or if it has neither object yet.
+// to wallTime if isConfirmed, or if it is unknown and has neither object yet.
 func (c *expiryClock) readTime(ctx context.Context, wallTime int64, isConfirmed bool) (int64, error) {
 	ctx, cancel := c.scheduler.WithTimeout(ctx, expiryClockTimeout)
 	defer cancel()
@@ -72,7 +72,7 @@ func (c *expiryClock) readTime(ctx context.Context, wallTime int64, isConfirmed 
 	if err != nil {
 		return 0, err
 	}
-	clockTime, isSet := max(c.estimateTime(), firstTime, secondTime), isConfirmed || !hasFirst && !hasSecond
+	clockTime, isSet := max(c.estimateTime(), firstTime, secondTime), isConfirmed || !hasFirst && !hasSecond && c.base.Load() == nil
 	if isSet {
 		clockTime = max(clockTime, wallTime)
 	}

@@ -204,20 +204,20 @@ func (s *Service) PlanUndoExpiry(ctx context.Context, journal cluster.JournalID,
 	return flush.Maintenance{Maintenance: work, Settings: settings}, ctx.Err()
 }
 
-// readSafeTime returns the earliest time on the clocks of the node and of its journal group, and
-// with usesExpiryClock on the expiry clock too. One correct clock therefore prevents an early deletion.
+// readSafeTime returns the earliest time on the clocks of the node, of its journal group and on the expiry clock. One correct clock therefore prevents
+// an early deletion. Without usesExpiryClock, the node's monotonic clock since startTime replaces an expiry clock that is behind it.
 func (s *Service) readSafeTime(ctx context.Context, journal *cluster.Journal, startTime time.Time, usesExpiryClock bool) (int64, error) {
 	wallTime, err := s.readWallTime(ctx, journal)
-	expiryTime := wallTime
-	if err == nil && usesExpiryClock {
-		expiryTime, err = s.readExpiryTime(ctx, wallTime, false)
-	}
 	if err != nil {
 		return 0, err
 	}
-	// The monotonic clock keeps a forward step of all wall clocks from deleting points.
+	if usesExpiryClock {
+		expiryTime, err := s.readExpiryTime(ctx, wallTime, false)
+		return min(wallTime, expiryTime), err
+	}
+	// Neither follows a forward step of all wall clocks. The first keeps the error that the node's clock had at startTime.
 	monotonicNow := startTime.Add(s.Scheduler.Since(startTime))
-	return min(wallTime, expiryTime, monotonicNow.UnixNano()), nil
+	return min(wallTime, max(monotonicNow.UnixNano(), s.expiryClock.estimateTime())), nil
 }
 
 // readWallTime returns the earliest wall clock of the node and of a majority of its journal group.

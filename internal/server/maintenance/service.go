@@ -111,7 +111,8 @@ func (s *Service) StartForJournal(ctx context.Context, owner Owner) {
 	s.Scheduler.Go(func() { s.runSecondCopies(ctx, owner.GetJournal()) })
 	s.Scheduler.Go(func() { s.runIndexing(ctx, owner.GetJournal()) })
 	s.Scheduler.Go(func() { s.runGarbageCollector(ctx, owner) })
-	s.Scheduler.Go(func() { s.Snapshots.DeleteAbandoned(ctx, owner.GetJournal().ID) })
+	readWallTime := func(ctx context.Context) (int64, error) { return s.readWallTime(ctx, owner.GetJournal()) }
+	s.Scheduler.Go(func() { s.Snapshots.DeleteAbandoned(ctx, owner.GetJournal().ID, readWallTime) })
 }
 
 // runMaintenance does the work that plan returns, if the node has an open journal, and logs a failure.
