@@ -31,6 +31,7 @@ type VerifyOptions struct {
 	Ranges []uint32
 	// DropDamage removes the damaged data that the result reports for the live ranges. It first saves the
 	// intact points of the damaged streams and intervals, and passes their location to OnSalvage.
+	// Unlike the command verify, it does not set the tag rule_kept_before of the streams that are derived from those.
 	DropDamage bool
 	// OnRange, if not nil, is called after the check of each range and before its repair, never concurrently.
 	OnRange func(*Verification)

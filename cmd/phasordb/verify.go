@@ -42,7 +42,10 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 					"and deleted points, so inspect them before 'phasordb import'\n", saved.PointCount, saved.Range, saved.Prefix)
 			},
 			OnRange: func(partial *client.Verification) {
-				printNewDamages(partial)
+				newDamages := partial.Damages[printedCount:]
+				if printNewDamages(partial); c.DropDamaged {
+					protectDerivedPoints(ctx, connection, newDamages)
+				}
 				_ = progress.Set64(int64(partial.ReachableBytes))
 			}})
 		if _ = progress.Finish(); err != nil {

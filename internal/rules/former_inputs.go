@@ -136,13 +136,13 @@ func (h streamHistories) listUnrecorded(ids []series.StreamID) []series.StreamID
 }
 
 // raiseKeptBefore makes keptBeforeTag of output at least end, and returns its value. series.EndOfTime stands for the end of the present points.
-func (r *derivedRunner) raiseKeptBefore(ctx context.Context, output *series.Stream, end int64) (int64, error) {
+func (e *Engine) raiseKeptBefore(ctx context.Context, output *series.Stream, end int64) (int64, error) {
 	if output == nil {
 		return series.MinTime, nil
 	}
 	isUnknown := end == series.EndOfTime
 	if isUnknown {
-		ends, err := r.connection.NewExecutor().Reader.Ends(ctx, []series.StreamID{output.ID})
+		ends, err := e.connection.NewExecutor().Reader.Ends(ctx, []series.StreamID{output.ID})
 		if err != nil {
 			return end, err
 		}
@@ -152,9 +152,9 @@ func (r *derivedRunner) raiseKeptBefore(ctx context.Context, output *series.Stre
 		return stored, nil
 	}
 	text := time.Unix(0, end).UTC().Format(time.RFC3339Nano)
-	r.logger.Warn("a derived stream keeps its old points, because an input may have expired or lost them; delete them if they no longer apply",
+	e.logger.Warn("a derived stream keeps its old points, because an input may have expired or lost them; delete them if they no longer apply",
 		"stream", output.Name, "before", text, "is_expiry_known", !isUnknown)
-	return end, r.connection.UpdateTags(ctx, []series.StreamID{output.ID}, map[string]string{keptBeforeTag: text})
+	return end, e.connection.UpdateTags(ctx, []series.StreamID{output.ID}, map[string]string{keptBeforeTag: text})
 }
 
 // recordInputs updates both tags of each stored output whose inputs have changed. It must precede the jobs.

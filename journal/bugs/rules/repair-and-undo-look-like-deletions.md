@@ -12,12 +12,11 @@ Alarms withdraw nothing for such a loss. Recording the repair as an expiry was s
 
 **Cost.** The history of such a stream is read twice. With an undo period of 0, or after a downtime that outlasts the cursor, deleted input points can leave their derived points, with a log entry.
 
-**Not covered.** A repair of a leaf still deletes the derived points of its interval. So does that of a catalog if the state directory is lost too, or for a job that reads between the repair and its event.
+**Not covered.** A repair of a leaf, and that of a catalog if the state directory is lost too, or for a job that reads between the repair and its event. A [later fix](leaf-repair-deletes-derived-points.md) covers those.
 
 **Test.** `TestRulesKeepTheirResultsWhenARepairDropsAnInput` and `TestOutputs/undone`.
 
 ## A failed attempt for a leaf
 
 The same search after every deletion of an interval kept the derived points of a dropped leaf. But a user's deletion whose record has ended then looks the same: with an undo period of 0 and stopped rules, the derived points of deleted samples stayed.
-That is a wrong answer without any fault, so the change was not kept. `TestKnownIssueRepairOfALeafDeletesDerivedPoints` has both cases, and the attempt fails its first part.
-A fix needs the cluster to store which intervals a repair has dropped, and to tell clients. That was not built (known issue L34).
+That is a wrong answer without any fault, so the change was not kept. `TestRepairOfALeafKeepsDerivedPoints` has both cases, and the attempt fails its first part.
