@@ -26,10 +26,12 @@ func (s *Spool) WriteFiles(heldSince time.Time) error {
 	var err error
 	lostSince := heldSince
 	for _, segment := range segments {
-		receivedSince, writeError := s.writeRecords(segment)
+		receivedSince, writeError := s.writeRecords(segment, err)
 		if err = cmp.Or(err, writeError); writeError != nil && !receivedSince.IsZero() {
 			lostSince = slices.MinFunc([]time.Time{lostSince, receivedSince}, time.Time.Compare)
-			break
+			if errors.Is(writeError, ErrFull) {
+				break
+			}
 		}
 	}
 	// A frame leaves a held file only after it is in a segment or in the archive.
@@ -47,11 +49,16 @@ func (s *Spool) WriteFiles(heldSince time.Time) error {
 }
 
 // writeRecords appends the unwritten records of segment to its file. With an error, it returns the receivedSince of the first.
-func (s *Spool) writeRecords(segment *Segment) (receivedSince time.Time, err error) {
+// Unless earlierError is nil, that is the result for a file that has failed before.
+func (s *Spool) writeRecords(segment *Segment, earlierError error) (receivedSince time.Time, err error) {
 	s.mutex.Lock()
 	if segment.writtenCount >= len(segment.records) {
 		s.mutex.Unlock()
 		return receivedSince, nil
+	}
+	if earlierError != nil && segment.hasFailed && segment.replaced == nil {
+		defer s.mutex.Unlock()
+		return segment.records[segment.writtenCount].receivedSince, earlierError
 	}
 	records, offset, fileBytes, freeBytes := segment.records[segment.writtenCount:], segment.writtenBytes, segment.fileBytes, s.countFreeBytes()
 	segment.isBusy = true
@@ -78,6 +85,7 @@ func (s *Spool) writeRecords(segment *Segment) (receivedSince time.Time, err err
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fileBytes += fileBytes - segment.fileBytes
+	segment.hasFailed = segment.hasFailed || err != nil
 	if segment.fileBytes, segment.isBusy, s.hasDiskFailed = fileBytes, false, err != nil; err == nil {
 		segment.writtenCount, segment.writtenBytes, segment.hasWritten = segment.writtenCount+len(records), end, true
 	}
@@ -88,15 +96,11 @@ func (s *Spool) writeRecords(segment *Segment) (receivedSince time.Time, err err
 // from memory to synced files. It also moves younger ones while half of the memory limit is in use.
 func (s *Spool) SyncFiles(now time.Time) error {
 	err := errors.Join(s.removeReleasedFiles(), s.syncArchive(), s.syncRecoveredFiles())
-	for {
-		segment := s.beginSync(now)
-		if segment == nil {
-			return err
-		}
-		if syncError := s.syncSegment(segment); syncError != nil {
-			return errors.Join(err, syncError)
-		}
+	var syncError error
+	for segment := s.beginSync(now, false); segment != nil; segment = s.beginSync(now, syncError != nil) {
+		syncError = cmp.Or(syncError, s.syncSegment(segment))
 	}
+	return errors.Join(err, syncError)
 }
 
 func (s *Spool) syncRecoveredFiles() error {
@@ -110,20 +114,19 @@ func (s *Spool) syncRecoveredFiles() error {
 	return err
 }
 
-// beginSync returns the next segment to sync, or nil.
-func (s *Spool) beginSync(now time.Time) *Segment {
+// beginSync returns the next segment to sync, or nil. With skipsFailed, it omits those whose files have failed.
+func (s *Spool) beginSync(now time.Time, skipsFailed bool) *Segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.closeDueSegment(now); len(s.inMemory) == 0 {
-		return nil
+	s.closeDueSegment(now)
+	for _, segment := range s.inMemory {
+		isDue := now.Sub(segment.createdAt) >= s.options.SyncDelay || s.usage.MemoryBytes >= s.options.MaxMemoryBytes/2
+		if isDue && segment.isClosed && segment.writtenCount == len(segment.records) && (!skipsFailed || !segment.hasFailed) {
+			segment.isBusy = true
+			return segment
+		}
 	}
-	oldest := s.inMemory[0]
-	isDue := now.Sub(oldest.createdAt) >= s.options.SyncDelay || s.usage.MemoryBytes >= s.options.MaxMemoryBytes/2
-	if !isDue || !oldest.isClosed || oldest.writtenCount < len(oldest.records) {
-		return nil
-	}
-	oldest.isBusy = true
-	return oldest
+	return nil
 }
 
 func (s *Spool) syncSegment(segment *Segment) error {
@@ -142,7 +145,7 @@ func (s *Spool) syncSegment(segment *Segment) error {
 	defer s.mutex.Unlock()
 	segment.fileName, segment.isBusy, s.hasDiskFailed = name, false, err != nil
 	if err != nil {
-		segment.writtenCount, segment.writtenBytes = 0, 0 // A failed sync can discard the written pages.
+		segment.writtenCount, segment.writtenBytes, segment.hasFailed = 0, 0, true // A failed sync can discard the written pages.
 		return fmt.Errorf("sync spool file %s: %w", name, err)
 	}
 	if segment.keyIndexes = nil; !segment.isReleased {

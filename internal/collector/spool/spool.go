@@ -70,6 +70,9 @@ type Segment struct {
 	isClosed, isReleased, isCorrupt bool
 	// hasWritten is set once a write of the file has succeeded.
 	hasWritten bool
+	// hasFailed is set once a write or a sync of the file has failed. After a failure, a call of WriteFiles or SyncFiles continues
+	// only with the other segments, so that one defective file delays no other, and a defective disk does not get all of them each time.
+	hasFailed bool
 	// replaced, unless nil, is released when this segment is synced or released.
 	replaced *Segment
 	// isBusy is set while WriteFiles or SyncFiles uses the file.

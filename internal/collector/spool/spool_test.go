@@ -159,13 +159,64 @@ func TestMemoryLimit(t *testing.T) {
 		s := openSpool(t, memfs.New(), 1<<20, 1<<20)
 		s.Append(buildBatches(0, 1), testStart)
 		require.NoError(t, s.WriteFiles(testStart))
-		segment := s.beginSync(testStart.Add(time.Second))
+		segment := s.beginSync(testStart.Add(time.Second), false)
 		s.Release(segment)
 		require.Zero(t, s.GetUsage())
 		require.NoError(t, errors.Join(s.syncSegment(segment), s.Close(testStart)))
 		require.Zero(t, s.GetUsage())
 		require.Empty(t, listFiles(t, s))
 	})
+}
+
+func TestFailingFileDelaysNoOtherSegment(t *testing.T) {
+	const segmentCount = 100
+	for _, method := range []string{"WriteAt", "Sync"} {
+		disk, now := memfs.New(), testStart
+		s := openSpool(t, disk, 5000, 1<<20)
+		disk.InjectErrors(func(operation memfs.Operation) error {
+			if operation.Method == method && operation.Name == formatFileName(0, openSuffix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for index := range int64(segmentCount) {
+			require.Empty(t, s.Append(buildBatches(index, index+1), now), "method=%s index=%d", method, index)
+			now = now.Add(time.Second)
+			require.ErrorIs(t, errors.Join(s.WriteFiles(now), s.SyncFiles(now)), syscall.EIO)
+		}
+		require.Len(t, s.inMemory, 1)
+		if method == "WriteAt" {
+			actual, _ := openSpool(t, disk.Clone(), 1, 1).GetUncleanStop()
+			require.Equal(t, string(textformat.AppendTime(nil, testStart.UnixNano())), actual)
+		}
+		disk.InjectErrors(nil)
+		require.NoError(t, s.Close(now))
+		disk.Crash(rand.New(rand.NewPCG(1, 2)))
+		s = openSpool(t, disk, 1, 1)
+		times, err := loadTimes(t, s, s.TakeNewSegments()...)
+		require.NoError(t, err)
+		require.Len(t, times, segmentCount)
+	}
+}
+
+func TestFailedDiskGetsOneRetryInEachCall(t *testing.T) {
+	for _, method := range []string{"WriteAt", "Sync"} {
+		disk, now, failureCount := memfs.New(), testStart, 0
+		s := openSpool(t, disk, 1<<20, 1<<20)
+		disk.InjectErrors(func(operation memfs.Operation) error {
+			if _, suffix := parseFileName(operation.Name); operation.Method != method || suffix != openSuffix {
+				return nil
+			}
+			failureCount++
+			return syscall.EIO
+		})
+		for index := range int64(10) {
+			s.Append(buildBatches(index, index+1), now)
+			now, failureCount = now.Add(time.Second), 0
+			require.Error(t, errors.Join(s.WriteFiles(now), s.SyncFiles(now)))
+			require.LessOrEqual(t, failureCount, 2, "the new segment, and one other")
+		}
+	}
 }
 
 func TestMarkerStaysAtTheFirstUnwrittenFrame(t *testing.T) {
