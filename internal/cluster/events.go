@@ -105,11 +105,9 @@ func continuesHandoff(first, next series.ClusterEvent) bool {
 // ListEvents returns the events between previous and s in the order of their revisions, by default with the time now.
 func (s *State) ListEvents(previous *State, now time.Time) []Event {
 	events := s.listHandoffs(previous)
-	for _, journal := range s.ListJournals() {
-		if previous.Journals[journal.ID] == nil {
-			cause := "it opened a journal in group " + journal.Group
-			events = append(events, newEvent(series.EventJoin, journal, cause, journal.CreateRevision))
-		}
+	for _, journal := range s.ListMatchingJournals(func(journal *Journal) bool { return previous.Journals[journal.ID] == nil }) {
+		cause := "it opened a journal in group " + journal.Group
+		events = append(events, newEvent(series.EventJoin, journal, cause, journal.CreateRevision))
 	}
 	for _, journal := range previous.ListOpenJournals() {
 		if !s.IsOpen(journal.ID) {

@@ -11,13 +11,21 @@ func (s *State) IsGroupAvailable(group string) bool {
 	return members != nil && !slices.ContainsFunc(members, func(member *Replica) bool { return member.Draining })
 }
 
+// HasJournalInGroup reports whether group holds a journal, which may be sealed.
+func (s *State) HasJournalInGroup(group string) bool {
+	for _, journal := range s.Journals {
+		if journal.Group == group {
+			return true
+		}
+	}
+	return false
+}
+
 // IsGroupDrained reports whether a group is draining and holds no journal, so
 // that its replicas are no longer needed. The group may be incomplete.
 func (s *State) IsGroupDrained(group string) bool {
-	for _, journal := range s.Journals {
-		if journal.Group == group {
-			return false
-		}
+	if s.HasJournalInGroup(group) {
+		return false
 	}
 	for id, member := range s.Replicas {
 		if id.Group == group && member.Draining {

@@ -127,8 +127,19 @@ func NewState(clusterID uint64, rangeCount int) *State {
 
 // Clone returns a copy whose records can be replaced.
 func (s *State) Clone() *State {
-	clone := *s
+	clone := s.CloneWithSharedRanges()
 	clone.Ranges = slices.Clone(s.Ranges)
+	return clone
+}
+
+// SharesRanges reports whether s and other have the same slice of ranges, and not merely equal ones.
+func (s *State) SharesRanges(other *State) bool {
+	return len(s.Ranges) > 0 && len(s.Ranges) == len(other.Ranges) && &s.Ranges[0] == &other.Ranges[0]
+}
+
+// CloneWithSharedRanges returns a copy whose records can be replaced, except those of the ranges.
+func (s *State) CloneWithSharedRanges() *State {
+	clone := *s
 	clone.Journals = maps.Clone(s.Journals)
 	clone.Replicas = maps.Clone(s.Replicas)
 	clone.Quarantines = maps.Clone(s.Quarantines)
@@ -198,6 +209,9 @@ func (s *State) ListReplicas() []*Replica {
 func (s *State) ListChangedRanges(previous *State) (changed []*Range) {
 	if previous == nil {
 		return s.Ranges
+	}
+	if s.SharesRanges(previous) {
+		return nil
 	}
 	for index, r := range s.Ranges {
 		if r != previous.Ranges[index] {

@@ -27,14 +27,16 @@ const (
 )
 
 // mirror feeds a publisher with one history of etcd. It watches every member, so a silent one delays nothing.
+// A limited mirror, of which a cluster has hundreds, suspends the slower watches while the events are large.
 type mirror struct {
 	scheduler task.Scheduler
 	pool      *memberPool
 	history   *history
 	snapshots *publisher
 
-	// roots is nil if the mirror watches the root keys too. runningFlushCount and rootRead are then unused.
+	// roots is nil if the mirror watches the root keys too. watches, runningFlushCount and rootRead are then unused.
 	roots             *rootReader
+	watches           *watchLimiter
 	runningFlushCount atomic.Int32
 
 	mutex sync.Mutex
@@ -42,6 +44,8 @@ type mirror struct {
 	rootRead struct {
 		revision  int64
 		roundTrip time.Duration
+		// waiterCount is the number of watches that have left that read to it.
+		waiterCount int
 	}
 	roundTrips []cluster.RoundTripMeter // By member.
 }
@@ -112,13 +116,16 @@ func (m *mirror) readState(ctx context.Context, isLimited bool, retry retryFunc)
 
 func (m *mirror) followMember(ctx context.Context, index int) {
 	for ctx.Err() == nil {
+		delay := rewatchDelay
 		switch err := m.watchMember(ctx, index); {
+		case errors.Is(err, errRedundantWatch):
+			delay = watchSuspensionTime
 		case errors.Is(err, etcd.ErrCompacted):
 			_ = m.reload(ctx)
 		case errors.Is(err, ErrReplaced):
 			m.pool.markDiverged(index)
 		}
-		m.scheduler.Sleep(ctx, rewatchDelay)
+		m.scheduler.Sleep(ctx, delay)
 	}
 }
 
@@ -126,6 +133,9 @@ func (m *mirror) followMember(ctx context.Context, index int) {
 func (m *mirror) watchMember(ctx context.Context, index int) error {
 	if m.pool.isDiverged(index) {
 		return errDivergedMember
+	}
+	if m.watches != nil {
+		defer m.watches.endWatch(index)
 	}
 	startRevision := m.snapshots.getReceivedRevision() + 1
 	member, isVerified := m.pool.members[index], false
@@ -138,6 +148,9 @@ func (m *mirror) watchMember(ctx context.Context, index int) error {
 				m.history.markReplaced() // A quorum of this history has committed its end.
 			}
 			return err
+		}
+		if m.watches != nil && !m.watches.admitEvents(m.scheduler.Now(), index, response.Events) {
+			return errRedundantWatch
 		}
 		var samples []historySample
 		if !isVerified {
@@ -165,37 +178,41 @@ func (m *mirror) watchMember(ctx context.Context, index int) error {
 }
 
 // readRootsForEvents returns the root keys without which a limited mirror must not publish events.
-func (m *mirror) readRootsForEvents(ctx context.Context, index int, events []*mvccpb.Event) ([]*mvccpb.KeyValue, error) {
+func (m *mirror) readRootsForEvents(ctx context.Context, index int, events []*mvccpb.Event) (roots journalRoots, err error) {
 	if m.roots == nil {
-		return nil, nil
+		return roots, nil
 	}
 	isFlushing := m.runningFlushCount.Load() > 0
 	journals := m.roots.findWritersForEvents(m.snapshots.getCurrent().state, events, isFlushing)
+	m.snapshots.omitFinalJournals(journals)
 	if len(journals) == 0 {
-		return nil, nil
+		return roots, nil
 	}
 	revision := getLastRevision(events)
-	if !m.beginRootRead(index, revision) {
-		hedgeContext, cancel := m.scheduler.WithTimeout(ctx, rootReadHedgeDelay)
+	if delay := m.scheduleRootRead(index, revision); delay > 0 {
+		hedgeContext, cancel := m.scheduler.WithTimeout(ctx, delay)
 		defer cancel()
 		_, err := m.snapshots.waitUntil(hedgeContext, func(state *cluster.State) bool { return state.Revision >= revision })
 		if err == nil {
-			return nil, nil
+			return roots, nil
 		}
 	}
-	return m.roots.readRoots(ctx, m.pool.members[index], journals, revision)
+	entries, err := m.roots.readRoots(ctx, m.pool.members[index], journals, revision)
+	return journalRoots{journals, entries}, err
 }
 
-// beginRootRead returns false if a member that is about as close as that at index already reads the root keys of revision.
-func (m *mirror) beginRootRead(index int, revision int64) bool {
+// scheduleRootRead returns zero unless a member that is about as close as that at index already reads the root keys of revision.
+// The members then repeat that read one after another, because all at once would multiply the load of a slow etcd.
+func (m *mirror) scheduleRootRead(index int, revision int64) (delay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	roundTrip := m.roundTrips[index].GetNormal()
 	if m.rootRead.revision >= revision && m.rootRead.roundTrip < roundTrip+minDistanceGain {
-		return false
+		m.rootRead.waiterCount = min(m.rootRead.waiterCount+1, len(m.roundTrips))
+		return time.Duration(m.rootRead.waiterCount) * rootReadHedgeDelay
 	}
-	m.rootRead.revision, m.rootRead.roundTrip = revision, roundTrip
-	return true
+	m.rootRead.revision, m.rootRead.roundTrip, m.rootRead.waiterCount = revision, roundTrip, 0
+	return 0
 }
 
 // verifyHistory returns an error unless events, which are the first new ones of a watch, continue the mirror's history.

@@ -1,7 +1,9 @@
 package configstore
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -36,6 +39,12 @@ type rootReader struct {
 // journalSet is the journals whose root keys must be read.
 type journalSet map[cluster.JournalID]bool
 
+// journalRoots has all root keys of journals at one revision.
+type journalRoots struct {
+	journals journalSet
+	entries  []*mvccpb.KeyValue
+}
+
 func (r *rootReader) getOwner() cluster.JournalID { return cluster.JournalID(r.owner.Load()) }
 
 // getLastFlush returns nil unless the newest flush of this process was one of the journal id.
@@ -49,8 +58,14 @@ func (r *rootReader) getLastFlush(id cluster.JournalID) *historySample {
 // addPredecessors adds the journals of the slices that entry transfers to the owner.
 func (r *rootReader) addPredecessors(journals journalSet, entry *mvccpb.KeyValue, rangeCount int) {
 	owner := r.getOwner()
+	// The owner is a fixed64 field, so a record without these bytes needs no decoding.
+	encodedOwner := binary.LittleEndian.AppendUint64(nil, uint64(owner))
+	if !bytes.Contains(entry.Value, encodedOwner) {
+		return
+	}
+	mayBeOwned := func(group *pb.RangeGroup) bool { return bytes.Contains(group.Record, encodedOwner) }
 	// Applying entry reports the same error.
-	_ = visitRangeList(entry.Value, rangeCount, func(_ cluster.RangeEpoch, record *cluster.Range) {
+	_ = visitRangeList(entry.Value, rangeCount, mayBeOwned, func(_ cluster.RangeEpoch, record *cluster.Range) {
 		if record.Owner == owner {
 			journals.addSlices(record)
 		}
@@ -121,6 +136,7 @@ func (r *rootReader) readRoots(
 // Call it before Load, and call SetOwner before each journal is created.
 func (s *Store) LimitMirror() {
 	s.mirror.roots = &rootReader{scheduler: s.scheduler}
+	s.mirror.watches = newWatchLimiter(len(s.pool.members))
 }
 
 // SetOwner names the journal whose ranges have current records in a limited mirror.

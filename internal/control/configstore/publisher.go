@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,9 @@ type publisher struct {
 	unpublished *cluster.State
 	limiter     *rate.Limiter
 	samples     historySampleSet
+	// finalRevisions has the journals whose root keys a limited mirror has applied after their seal began, each with the
+	// revision of that read. They flush nothing later, and no snapshot lacks a root that an earlier one has, so one read suffices.
+	finalRevisions map[cluster.JournalID]int64
 }
 
 // getCurrent returns nil before the first listing.
@@ -83,7 +88,7 @@ func (p *publisher) applyListing(state *cluster.State, listing *etcd.GetResponse
 			adoptRoot(state, r.Index, r)
 		}
 	}
-	p.samples = makeHistorySampleSet(listing)
+	p.samples, p.finalRevisions = makeHistorySampleSet(listing), map[cluster.JournalID]int64{}
 	p.publishState(state)
 }
 
@@ -101,27 +106,61 @@ func (p *publisher) applyRoots(roots []*mvccpb.KeyValue) error {
 
 // applyEvents takes one watch response, with the root keys that a limited mirror has read at its
 // last revision. It reports whether that revision was new.
-func (p *publisher) applyEvents(events []*mvccpb.Event, roots []*mvccpb.KeyValue) (hasAdvanced bool, _ error) {
+func (p *publisher) applyEvents(events []*mvccpb.Event, roots journalRoots) (hasAdvanced bool, _ error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if getLastRevision(events) <= p.getReceivedRevision() {
 		return false, nil
 	}
-	isScheduled := p.unpublished != nil
+	published, isScheduled := p.getCurrent().state, p.unpublished != nil
 	if !isScheduled {
-		p.unpublished = p.getCurrent().state.Clone()
+		p.unpublished = published.CloneWithSharedRanges()
 	}
-	if err := advanceState(p.unpublished, events, roots); err != nil {
+	if p.unpublished.SharesRanges(published) && (len(roots.entries) > 0 || slices.ContainsFunc(events, changesRanges)) {
+		p.unpublished.Ranges = slices.Clone(published.Ranges)
+	}
+	if err := advanceState(p.unpublished, events, roots.entries); err != nil {
+		clear(p.finalRevisions)
 		slog.Error("config store mirror cannot advance", "error", err)
-		p.publishState(p.getCurrent().state) // Every watch fails at this event, and restarts from the snapshot.
+		p.publishState(published) // Every watch fails at this event, and restarts from the snapshot.
 		return false, err
 	}
 	p.samples.recordEvents(events)
+	p.recordFinalJournals(roots.journals)
 	p.receivedRevision.Store(p.unpublished.Revision)
 	if !isScheduled {
 		p.schedulePublication()
 	}
 	return true, nil
+}
+
+func changesRanges(event *mvccpb.Event) bool {
+	return event.Type != mvccpb.Event_DELETE && isRangeKey(string(event.Kv.Key))
+}
+
+// recordFinalJournals takes journals whose root keys were read at the revision of unpublished, and applied to it. It requires mutex.
+func (p *publisher) recordFinalJournals(journals journalSet) {
+	if len(journals) == 0 {
+		return
+	}
+	state := p.unpublished
+	for id := range journals {
+		if !state.IsOpen(id) {
+			p.finalRevisions[id] = state.Revision
+		}
+	}
+	maps.DeleteFunc(p.finalRevisions, func(id cluster.JournalID, _ int64) bool { return state.Journals[id] == nil })
+}
+
+// omitFinalJournals removes the journals of which the snapshot has every root.
+func (p *publisher) omitFinalJournals(journals journalSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	publishedRevision := p.getCurrent().state.Revision
+	maps.DeleteFunc(journals, func(id cluster.JournalID, _ bool) bool {
+		revision, isFinal := p.finalRevisions[id]
+		return isFinal && revision <= publishedRevision
+	})
 }
 
 // advanceState applies the events that state lacks, and then roots.

@@ -59,13 +59,16 @@ func decodeRangeList(value []byte, rangeCount int) (*pb.RangeList, error) {
 	return list, nil
 }
 
-// visitRangeList calls visit for each range of a transfer key or a root key. Calls can share a record.
-func visitRangeList(value []byte, rangeCount int, visit func(key cluster.RangeEpoch, record *cluster.Range)) error {
+// visitRangeList calls visit for each range of a transfer key or a root key whose group satisfies isNeeded. Calls can share a record.
+func visitRangeList(value []byte, rangeCount int, isNeeded func(*pb.RangeGroup) bool, visit func(key cluster.RangeEpoch, record *cluster.Range)) error {
 	list, err := decodeRangeList(value, rangeCount)
 	if err != nil {
 		return err
 	}
 	for _, group := range list.Groups {
+		if !isNeeded(group) {
+			continue
+		}
 		record, err := decodeRange(group.Record)
 		if err != nil {
 			return err
@@ -84,8 +87,10 @@ func applyTransfers(state *cluster.State, entry *mvccpb.KeyValue) error {
 		epoch   uint64
 		pending []cluster.Slice
 	}
-	return visitRangeList(entry.Value, len(state.Ranges), func(key cluster.RangeEpoch, record *cluster.Range) {
-		if state.Ranges[key.Range].Revision >= entry.CreateRevision {
+	isOlder := func(index uint32) bool { return state.Ranges[index].Revision < entry.CreateRevision }
+	hasOlderRange := func(group *pb.RangeGroup) bool { return slices.ContainsFunc(group.Ranges, isOlder) }
+	return visitRangeList(entry.Value, len(state.Ranges), hasOlderRange, func(key cluster.RangeEpoch, record *cluster.Range) {
+		if !isOlder(key.Range) {
 			return
 		}
 		if record != last.record || key.Epoch != last.epoch {
@@ -108,7 +113,10 @@ func applyRoots(state *cluster.State, entry *mvccpb.KeyValue) error {
 		next.FlushRevision = entry.CreateRevision
 		state.Journals[id] = &next
 	}
-	return visitRangeList(entry.Value, len(state.Ranges), func(key cluster.RangeEpoch, record *cluster.Range) {
+	hasOlderRoot := func(group *pb.RangeGroup) bool {
+		return slices.ContainsFunc(group.Ranges, func(index uint32) bool { return state.Ranges[index].FlushRevision < entry.CreateRevision })
+	}
+	return visitRangeList(entry.Value, len(state.Ranges), hasOlderRoot, func(key cluster.RangeEpoch, record *cluster.Range) {
 		record.FlushRevision = entry.CreateRevision
 		adoptRoot(state, key.Range, record)
 	})

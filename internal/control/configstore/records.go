@@ -265,6 +265,7 @@ func decodeRange(value []byte) (*cluster.Range, error) {
 		Marks: record.Marks,
 		Root:  record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence},
 		Unknown: record.GetUnknownFields()}
+	r.Pending = slices.Grow(r.Pending, len(record.Pending))
 	for _, slice := range record.Pending {
 		r.Pending = append(r.Pending, cluster.Slice{Journal: cluster.JournalID(slice.Journal), Epoch: slice.Epoch, End: slice.End,
 			Unknown: slice.GetUnknownFields()})

@@ -18,10 +18,10 @@ func TestOnlyAMuchCloserMemberRepeatsARunningReadOfRoots(t *testing.T) {
 	}
 	var actual []bool
 	for index := range m.roundTrips {
-		actual = append(actual, m.beginRootRead(index, 7))
+		actual = append(actual, m.scheduleRootRead(index, 7) == 0)
 	}
 	require.Equal(t, []bool{true, false, true, false}, actual)
-	require.True(t, m.beginRootRead(0, 8))
+	require.Zero(t, m.scheduleRootRead(0, 8))
 }
 
 func TestTransfersToOneOwnerKeepTheirOwnEpochsAndSlices(t *testing.T) {

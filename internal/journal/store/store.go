@@ -161,10 +161,7 @@ func (s *Store) ApplyState(state *cluster.State) {
 			delete(s.journals, j.id)
 		}
 	}
-	for _, record := range state.ListJournals() {
-		if record.Group != s.config.ID.Group {
-			continue
-		}
+	for _, record := range state.ListMatchingJournals(func(record *cluster.Journal) bool { return record.Group == s.config.ID.Group }) {
 		j := s.getJournal(record.ID, record.CreateRevision)
 		if record.State == cluster.Open {
 			s.writerCount++

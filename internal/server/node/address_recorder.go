@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,8 +38,7 @@ func (a *addressRecorder) isRecorded(replica *cluster.Replica) bool {
 
 func (a *addressRecorder) hasUnrecordedAddress(state *cluster.State) bool {
 	for id, replica := range state.Replicas {
-		isInGroup := func(journal *cluster.Journal) bool { return journal.Group == id.Group }
-		if !a.isRecorded(replica) && slices.ContainsFunc(state.ListJournals(), isInGroup) {
+		if !a.isRecorded(replica) && state.HasJournalInGroup(id.Group) {
 			return true
 		}
 	}

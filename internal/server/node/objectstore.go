@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -190,10 +189,9 @@ func (n *Node) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb
 // announceGroup saves a checkpoint before the first journal of a group opens, so
 // that a restore knows every replica that can hold a write.
 func (n *Node) announceGroup(ctx context.Context, state *cluster.State, group string) error {
-	isInGroup := func(journal *cluster.Journal) bool { return journal.Group == group }
 	// A restore omits a group that its checkpoint shows as drained, so a canceled drain needs another one.
 	isAnnounced := group == n.announcedGroup && !state.MayHaveChangedDrain(group, n.announcedState)
-	if isAnnounced || slices.ContainsFunc(state.ListJournals(), isInGroup) {
+	if isAnnounced || state.HasJournalInGroup(group) {
 		return nil
 	}
 	saveContext, cancel := n.scheduler.WithTimeout(ctx, 2*checkpointTimeout)

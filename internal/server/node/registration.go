@@ -40,11 +40,12 @@ func (n *Node) MaintainRegistration(ctx context.Context, registration configstor
 
 // findMembership describes the node's newest open journal.
 func (n *Node) findMembership(state *cluster.State) (result membership) {
-	for _, journal := range state.ListJournals() {
-		if journal.State == cluster.Open && journal.Node == n.config.Name && journal.Address == n.config.Address {
-			isChangingGroup := uint64(journal.ID) == n.supersededJournal.Load()
-			result = membership{journal: journal.ID, isDraining: journal.Draining && !isChangingGroup}
-		}
+	isOwn := func(journal *cluster.Journal) bool {
+		return journal.State == cluster.Open && journal.Node == n.config.Name && journal.Address == n.config.Address
+	}
+	for _, journal := range state.ListMatchingJournals(isOwn) {
+		isChangingGroup := uint64(journal.ID) == n.supersededJournal.Load()
+		result = membership{journal: journal.ID, isDraining: journal.Draining && !isChangingGroup}
 	}
 	return result
 }
