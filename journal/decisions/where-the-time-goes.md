@@ -238,3 +238,19 @@ The questions, which were written before the machines were started:
 2. Does `grid-sites` keep its stalls with those fixes?
 
 The cluster is that of the last runs, because the chain appeared only at that size.
+
+### 256 nodes at `cd46bb20`
+
+Seed 7201, with 5.8 G points. All eight generators read back without a lost, doubled or wrong point. Writes stalled for 1.0 s without a fault, 3.7 s for a host, 13.3 s for a site, and **38.5 s** when all servers were without power.
+That outage was longer than in the earlier runs: 20 s from the first loss of power to the last start. One release took 178 s to be reclaimed.
+
+| After the start of all servers, s | 50% | 90% | Last |
+| --- | --- | --- | --- |
+| Nodes are ready | 4.7 | 5.5 | 7.3 |
+| The former journals are sealed, by each coordinator | 8.3 | 9.4 | |
+| Their ranges are reassigned | | | 10.8 |
+| The writes of the outage are acknowledged | 11 to 12 | 14 to 20 | 24 |
+| Nodes have confirmed the object store | 26.5 | 27.2 | 29.7 |
+
+After the loss of the site, the last plan came 1.6 s after the first seal. A surviving host then had at most 5% of idle time for 10 s, with 38% in the kernel and 14% taken by other tenants.
+The generators, with 76 clients each, sent up to 7.3 s late, which the stalls include. 44 healthy nodes of 8 hosts were sealed. The dialing side abandoned about 4,500 TLS handshakes then, and 14,000 after the start.

@@ -22,8 +22,27 @@ The evidence is in the config store, so a coordinator that joins later waits too
 One run at `e09d1642` had the same layout and faults, on machines that lost more CPU time. For 20 s, almost no healthy node was sealed, and the backlog drained with a worst stall of 38 s.
 The first seals for silence came when the suspension ended, while the replays had just begun. About 3,500 followed in 4.5 minutes, also after the load had ended, and writes stopped. The run was abandoned, and not read back.
 
-- The median silence of a sealed node was about 0.1 s in many intervals of 10 s, so the backoff did not hold. Why is unknown.
+- The median silence of a sealed node was about 0.1 s in many intervals of 10 s, so the backoff seemed not to hold.
 - The hosts were 83% busy, and other tenants took most of the rest. Each coordinator sent about 170 MB/s, and etcd had 89 elections in 200 s.
 - In one profile of a node, `siteNodeSelector.selectChanged` took 35% of the time. It sorts all journals, sealed ones too, for each watcher of the routes at each revision, so each seal makes the next revision cost more. Decoding the watched ranges took 21%.
 
 One run each does not show whether the suspension causes this, or only postpones a chain that ended by chance before.
+
+## The second fix
+
+**Causes,** from reading the detector:
+
+- A node accumulated its squared lag during the suspension, and that sum takes up to a minute to decay. A node with such a sum is sealed as soon as it is late, and a message that is overdue by 45 ms counts as late, without any backoff.
+  So the end of the suspension sealed every node that had stalled in it. The logged reason names only the present silence, which explains the 0.1 s.
+- The suspension had a fixed length, and nothing began another. The backoff ends at 3 s, so longer lags sustained the chain.
+
+**Fix.** A suspect that recovers during a suspension loses its sum. The suspension lasts while an eighth of the hosts, and at least four, keep recovering from suspicions.
+Twice as many begin one without any restart. The seals of nodes that have returned count too, and all coordinators see those in the state. Suspicions within 100 ms count as one, so a rack or a site that was cut off begins none.
+Because a suspension no longer has a fixed end, a node that stays a suspect for 20 s is sealed in it.
+
+**Tests.** `TestSuspensionAfterARestartLastsWhileSuspectsRecover`, `TestStallDuringASuspensionDoesNotCountAfterIt`, `TestNodeThatStaysLateIsSealedDuringASuspension` and `TestSeparateSealsOfNodesThatReturnSuspendSuspicions` fail without it.
+
+**Cost.** On hosts that stay saturated, the loss of one can take 5 s to detect at any time.
+
+**Measured** at `cd46bb20`, which also lists the journals once for all route watches; so the run does not separate the two changes. [The table](../../decisions/where-the-time-goes.md#after-the-fixes-for-the-chain-of-false-seals) has it.
+The cluster recovered and was read back. In the 80 s after the start, 18 healthy nodes were sealed, against about 3,500 in 270 s.
