@@ -62,6 +62,7 @@ func TestChangesOfRetention(t *testing.T) {
 	t.Run("MissingWordsAmongOthers", f.testMissingWordsAmongOthers)
 	t.Run("MissingWordsOfASparserStream", f.testMissingWordsOfASparserStream)
 	t.Run("ShiftedWordsInTheBuffer", f.testShiftedWordsInTheBuffer)
+	t.Run("ShiftedWordsOfKeptWindows", f.testShiftedWordsOfKeptWindows)
 	t.Run("PartlyDeletedWordsOfAKeptWindow", f.testPartlyDeletedWordsOfAKeptWindow)
 	t.Run("KeptStatisticsReportConflicts", f.testKeptStatisticsReportConflicts)
 	t.Run("DeletionWithinAKeptWindow", f.testDeletionWithinAKeptWindow)
@@ -232,6 +233,25 @@ func (f *expiryFixture) testShiftedWordsInTheBuffer(t *testing.T) {
 	f.writeRegularZeros(t, series.Named("shifted/status"), f.hour.Start, 10_000)
 	f.writeRegularZeros(t, voltage, f.hour.Start+1, 10_000)
 	require.Contains(t, f.fetchWindowWarnings(t, voltage), "has no status words")
+}
+
+// Each stream has as many samples as words. The words of "complete" have the times of the samples.
+func (f *expiryFixture) testShiftedWordsOfKeptWindows(t *testing.T) {
+	tests := map[string]struct {
+		pointCount int
+		shift      time.Duration
+	}{"complete/short/": {10_000, 0}, "complete/long::": {100_000, 0}, "shifted/short::": {10_000, 1}, "shifted/long/": {100_000, time.Second}}
+	for prefix, test := range tests {
+		f.writeRegularZeros(t, series.Named("equal/"+prefix+"status"), f.hour.Start+int64(test.shift), test.pointCount)
+		f.writeRegularZeros(t, series.Named("equal/"+prefix+"V"), f.hour.Start, test.pointCount)
+	}
+	f.setRule(t, newSummarizingRule("equal/"))
+	for prefix, test := range tests {
+		voltage := series.Named("equal/" + prefix + "V")
+		f.waitForExpiry(t, voltage)
+		warnings := f.fetchWindowWarnings(t, voltage)
+		require.Equal(t, test.shift != 0, strings.Contains(warnings, "may include flagged"), "%s: %s", prefix, warnings)
+	}
 }
 
 func (f *expiryFixture) testPartlyDeletedWordsOfAKeptWindow(t *testing.T) {

@@ -51,21 +51,26 @@ func (r Reader) findMissingWords(ctx context.Context, inputs []*input, interval 
 		samples  summary.WindowDigest
 		end      int64
 	}
-	var undecided []wordComparison
+	var undecided, undigested []wordComparison
 	isListed := map[comparisonKey]bool{}
 	for _, checked := range inputs {
 		samples, words, end := digests[checked.stream.ID], digests[checked.status.ID], min(interval.End, getEnd(checked))
 		key := comparisonKey{checked.status.ID, samples, end}
+		comparison := wordComparison{input: checked, interval: series.Interval{Start: interval.Start, End: end}, pointCount: samples.Count + words.Count}
 		if count, isDecided := countMissingWords(samples, words); isDecided && (count == 0 || end == interval.End) {
 			search.missingCounts[checked] = count
+			if count == 0 && samples.Count > 0 && (samples.Digest == 0 || words.Digest == 0) && end > interval.Start {
+				undigested = append(undigested, comparison)
+			}
 		} else if end > interval.Start && (samples.Digest == 0 || !isListed[key]) { // The channels of a device usually have the same times.
 			isListed[key] = true
-			undecided = append(undecided, wordComparison{
-				input: checked, interval: series.Interval{Start: interval.Start, End: end}, pointCount: samples.Count + words.Count,
-			})
+			undecided = append(undecided, comparison)
 		}
 	}
 	if err := search.compareTimes(ctx, undecided); err != nil {
+		return nil, err
+	}
+	if err := search.compareEqualCounts(ctx, undigested); err != nil {
 		return nil, err
 	}
 	return listMissingWordWarnings(inputs, search), nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -165,13 +166,33 @@ func (s expiredSource) DigestTimes(ctx context.Context, ids []series.StreamID, i
 	return results, err
 }
 
-func TestKnownIssueEqualCountsWithoutDigests(t *testing.T) {
-	source := expiredSource{newEmptySource(10)}
-	source.addStream("V", nil, map[int64]float64{0: 60, 1: 0})
-	source.addStream("status", nil, map[int64]float64{0: 0, 2: 0})
+// listWarningsWithoutDigests queries pointCount samples, which have the even times. The word of movedTime is at wordTime instead.
+func listWarningsWithoutDigests(t *testing.T, pointCount, movedTime, wordTime int64) []series.Warning {
+	source, samples := expiredSource{newEmptySource(1000)}, map[int64]float64{}
+	for index := range pointCount {
+		samples[2*index] = 0
+	}
+	words := maps.Clone(samples)
+	delete(words, movedTime)
+	words[wordTime] = 0
+	source.addStream("V", nil, samples)
+	source.addStream("status", nil, words)
 	reader, q := Reader{Source: source, StatusMask: series.BadStatusMask}, parseQuantity(t, source, `"V"`)
-	warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 10})
-	if require.NoError(t, err); len(warnings) == 0 {
+	warnings, err := reader.WaitForStatusWords(t.Context(), []*Quantity{q}, series.Interval{End: 2 * pointCount})
+	require.NoError(t, err)
+	return warnings
+}
+
+func TestEqualCountsWithoutDigestsAreCompared(t *testing.T) {
+	require.Empty(t, listWarningsWithoutDigests(t, 100, 2, 2))
+	require.Len(t, listWarningsWithoutDigests(t, 100, 2, 3), 1)
+	require.Empty(t, listWarningsWithoutDigests(t, maxComparedPoints, 2, 2))
+	require.Len(t, listWarningsWithoutDigests(t, maxComparedPoints, 2, maxComparedPoints+1), 1)
+}
+
+func TestKnownIssueEqualCountsWithoutDigests(t *testing.T) {
+	var err error
+	if len(listWarningsWithoutDigests(t, maxComparedPoints, 2, 3)) == 0 {
 		err = errors.New("the sample without a word has no warning")
 	}
 	expectedfailure.RequireFailure(t, err, "has no warning")

@@ -19,6 +19,8 @@ const (
 	// A search can read searchPointBudget points, and searchPointsPerInput more for each input of its query.
 	searchPointBudget    = 8 << 20
 	searchPointsPerInput = 4 << 10
+	// equalCountPointBudget is separate, for the streams that have as many samples as words and no digest.
+	equalCountPointBudget = 1 << 20
 	// Up to comparisonBatchSize comparisons of one interval share a request.
 	comparisonBatchSize   = 16
 	comparisonConcurrency = 8
@@ -105,6 +107,16 @@ func (s *wordSearch) compareTimes(ctx context.Context, pending []wordComparison)
 		pending = slices.Concat(parts...)
 	}
 	return err
+}
+
+// compareEqualCounts is compareTimes for inputs with as many samples as words, but without digests. That is the normal state of
+// kept statistics and of leaves from before format version 5, so it records only the missing words that it proves.
+func (s *wordSearch) compareEqualCounts(ctx context.Context, pending []wordComparison) error {
+	limited := &wordSearch{reader: s.reader, remainingPoints: equalCountPointBudget, missingCounts: s.missingCounts, isUnverified: map[*input]bool{}}
+	if err := limited.compareTimes(ctx, pending); !series.HasCode(err, series.CodeDataLoss) { // The query itself may need only intact summaries.
+		return err
+	}
+	return nil
 }
 
 // separateRollups returns the parts of comparisons that have rollups, and those that have points.

@@ -23,7 +23,7 @@ Fleet queries became cheaper. These are three cold rounds of `phasorbench` with 
 | Completeness | 1,031 to 1,534; 1,251 to 1,285 | 1,220 to 1,629; 1,204 to 1,216 |
 | One window | 1,876 to 2,010; 3,015 to 3,171 | 1,068 to 2,055; 1,209 to 1,309 |
 
-**What remains.** Kept statistics, and leaves from before format version 5, have no digest. Equal counts pass there. A digest would add 8 bytes to the 13 of a kept window, and reading all old leaves would make each of their queries a scan.
+**What remains.** Kept statistics, and leaves from before format version 5, have no digest. Equal counts are [compared only in part](equal-counts-without-digests.md) there. A digest would add 8 bytes to the 13 of a kept window, and reading all old leaves would make each of their queries a scan.
 
 **Tests.** `TestChangesOfRetention/MissingWordsOfASparserStream` and `/ShiftedWordsInTheBuffer`, `TestMissingWordAmongManyOthersHasAWarning`, `TestMissingWordOfTheLastOfManySparseStreamsHasAWarning`,
 `TestTooLowTagRateHidesNoMissingWordOfALargeSelection`, `TestSearchBeyondItsBudgetEndsWithAWarning`.
