@@ -17,6 +17,8 @@ type inputTable struct {
 	isStatus map[series.StreamID]bool
 	// alignments has one element for each quantity.
 	alignments []alignment
+	// pairing is the last scan of the table, if that has a Tolerance.
+	pairing *pairedScan
 }
 
 // columnKey separates a column from which samples are excluded from one of the same stream that keeps them.

@@ -93,23 +93,50 @@ type pairedScan struct {
 	table   *inputTable
 	inputs  []*pairingQueue // One for each quantity.
 	results *pairingQueue
+	// knownTime is the time up to which the stored rows have been added.
+	knownTime int64
+}
+
+func (r Reader) newPairedScan(table *inputTable) *pairedScan {
+	s := &pairedScan{reader: r, table: table, results: newPairingQueue(len(table.quantities), r.Tolerance)}
+	if r.JoinsResultsExactly {
+		s.results = newPairingQueue(len(table.quantities), 0)
+	}
+	for _, q := range table.quantities {
+		s.inputs = append(s.inputs, newPairingQueue(len(q.inputs), r.Tolerance))
+	}
+	return s
 }
 
 // scanPairedRows is scanStoredRows with a Tolerance.
 func (r Reader) scanPairedRows(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
-		quantities := table.quantities
-		s := pairedScan{reader: r, table: table, results: newPairingQueue(len(quantities), r.Tolerance)}
-		if r.JoinsResultsExactly {
-			s.results = newPairingQueue(len(quantities), 0)
+		table.pairing = r.newPairedScan(table)
+		table.pairing.scanRows(ctx, interval)(yield)
+	}
+}
+
+// scanAhead yields the rows that s has not yielded, for the quantities at indexes, which are those of group. It reads
+// the stored rows before end, and leaves s unchanged. It requires JoinsResultsExactly.
+func (s *pairedScan) scanAhead(ctx context.Context, group *inputTable, indexes []int, end int64) iter.Seq2[series.Rows, error] {
+	copied := s.reader.newPairedScan(group)
+	for position, index := range indexes {
+		copied.results.columns[position] = slices.Clone(s.results.columns[index])
+		for column, points := range s.inputs[index].columns {
+			copied.inputs[position].columns[column] = slices.Clone(points)
 		}
-		inputCount := 0
-		for _, q := range quantities {
-			s.inputs = append(s.inputs, newPairingQueue(len(q.inputs), r.Tolerance))
-			inputCount += len(q.inputs)
+	}
+	return copied.scanRows(ctx, series.Interval{Start: min(s.knownTime, end-1) + 1, End: end})
+}
+
+func (s *pairedScan) scanRows(ctx context.Context, interval series.Interval) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		columnCount := len(s.inputs)
+		for _, queue := range s.inputs {
+			columnCount += len(queue.columns)
 		}
-		batchRowCount := selectBatchRowCount(ctx, cellsPerQueuedPoint*(inputCount+len(quantities)))
-		for rows, err := range splitBatches(r.Source.Join(ctx, s.table.ids, interval, 0), batchRowCount) {
+		batchRowCount := selectBatchRowCount(ctx, cellsPerQueuedPoint*columnCount)
+		for rows, err := range splitBatches(s.reader.Source.Join(ctx, s.table.ids, interval, 0), batchRowCount) {
 			if err != nil {
 				yield(series.Rows{}, err)
 				return
@@ -124,6 +151,7 @@ func (r Reader) scanPairedRows(ctx context.Context, table *inputTable, interval 
 
 // yieldResults adds the stored rows up to knownTime, and yields the results that they determine. It reports whether the scan continues.
 func (s *pairedScan) yieldResults(ctx context.Context, rows series.Rows, knownTime int64, yield func(series.Rows, error) bool) bool {
+	s.knownTime = knownTime
 	resultsKnownTime, err := s.evaluateBatch(ctx, rows, knownTime)
 	for err == nil {
 		var results series.Rows

@@ -3,7 +3,6 @@ package quantity
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -13,19 +12,14 @@ const lookaheadGroupSize = 128
 
 // advanceLaggingQueues reads ahead in the quantities that are in a gap or slow, so that the others need not hold their samples until those continue.
 // That at least halves the time span of the pending rows. unread is the rest of the scan of table.
-// The quantities must not have evaluated any of it.
+// Without a Tolerance, the quantities must not have evaluated any of it.
 func (r Reader) advanceLaggingQueues(ctx context.Context, s *resampler, table *inputTable, unread series.Interval) error {
 	middle := s.findDeterminedEnd()/2 + (max(unread.Start, series.MinTime+s.getRadius())-s.getRadius())/2
 	var lagging []int
 	for index, queue := range s.queues {
-		if queue.determinedEnd >= middle {
-			continue
+		if queue.determinedEnd < middle {
+			lagging = append(lagging, index)
 		}
-		if q := table.quantities[index]; q.HasState() && r.Tolerance > 0 { // The pairing has evaluated its samples up to an unknown time.
-			return series.Errorf(series.CodeTooLarge, "resampling holds over %d samples during a gap of %.64q, which has unwrap(); omit tolerance, or reduce max_gap=%v",
-				maxPendingSamples, q.Stream.Name, time.Duration(s.getMaxDistance()))
-		}
-		lagging = append(lagging, index)
 	}
 	unread.End = min(unread.End, s.addMargins(series.Interval{Start: unread.Start, End: unread.Start}).End)
 	for indexes := range slices.Chunk(lagging, lookaheadGroupSize) {
@@ -47,9 +41,11 @@ func (r Reader) advanceQueues(ctx context.Context, s *resampler, table *inputTab
 	isLagging := func(queue *sampleQueue) bool { return queue.determinedEnd < ahead.Start }
 	group := newInputTable(quantities, ahead)
 	group.isStatus = table.isStatus
-	// The scan includes the partners of the samples at the ends of ahead, and their rivals.
-	scanned := widenInterval(widenInterval(ahead, int64(r.Tolerance)), int64(r.Tolerance))
-	for rows, err := range splitBatches(r.scanStoredRows(ctx, group, scanned), kernelRowCount) {
+	batches := r.scanStoredRows(ctx, group, ahead)
+	if table.pairing != nil { // The scan includes the partners of the samples at the end of ahead, and their rivals.
+		batches = table.pairing.scanAhead(ctx, group, indexes, widenInterval(widenInterval(ahead, int64(r.Tolerance)), int64(r.Tolerance)).End)
+	}
+	for rows, err := range splitBatches(batches, kernelRowCount) {
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestGapsOfSomeStreamsDoNotLimitAResampledJoin(t *testing.T) {
@@ -51,14 +50,32 @@ func TestGapsOfSomeStreamsDoNotLimitAResampledJoin(t *testing.T) {
 	expected := collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...)
 	resampling.maxPendingCount = 200
 	require.Equal(t, expected, collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...))
+}
 
-	t.Run("KnownIssueUnwrapWithATolerance", func(t *testing.T) {
-		var lastError error
-		reader.Tolerance = time.Millisecond
-		for _, err := range reader.ScanRows(t.Context(), parseQuantities(texts...), series.AllTime) {
-			lastError = err
+// The streams have their own offsets and gaps, so the pairing has evaluated each quantity up to another time.
+func TestGapsOfUnwrappedAnglesDoNotLimitAResampledJoinWithATolerance(t *testing.T) {
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		source := newEmptySource(1 + random.IntN(100))
+		for _, name := range []string{"steady", "a", "b", "c"} {
+			values, offset, gapStart := map[int64]float64{}, random.Int64N(2e6), 100+random.IntN(500)
+			for frame := range 12 * 120 {
+				if name == "steady" || (frame < gapStart || frame > gapStart+600) && random.IntN(50) > 0 {
+					values[roundFrameTime(frame, 120, 1)+offset+random.Int64N(1e6)] = float64(frame*70%360 - 180)
+				}
+			}
+			source.addStream(name, map[string]string{"unit": "deg", "status_stream": "none"}, values)
 		}
-		expectedfailure.RequireFailure(t, lastError, "which has unwrap()")
-		require.True(t, series.HasCode(lastError, series.CodeTooLarge), "err=%v", lastError)
-	})
+		for _, tolerance := range []time.Duration{3 * time.Millisecond, 20 * time.Millisecond, time.Second} {
+			resample := func(maxPendingCount int) []series.Points {
+				var quantities []*Quantity
+				for _, text := range []string{`"steady"`, `unwrap("a")`, `unwrap("b") - unwrap("steady")`, `unwrap("c" - "a")`} {
+					quantities = append(quantities, parseQuantity(t, source, text))
+				}
+				reader := Reader{Source: source, Tolerance: tolerance, Resampling: &Resampling{Rate: Rate{60, 1e9}, maxPendingCount: maxPendingCount}}
+				return collectColumns(t, reader, series.Interval{Start: 1e9, End: 11e9}, quantities...)
+			}
+			require.Equal(t, resample(0), resample(100), "seed=%d tolerance=%v", seed, tolerance)
+		}
+	}
 }

@@ -6,6 +6,6 @@
 
 **Fix.** It continues from the state of the first scan, which is then restored. It starts only where the first has evaluated no later row.
 
-**Cost.** None measured. **What remains:** with a `tolerance`, the pairing has evaluated each quantity up to another time, and the second scan starts before that. Such a join still fails with `too_large`.
+**Cost.** None measured. **What remains:** with a `tolerance`, the pairing has evaluated each quantity up to another time, and the second scan starts before that. That has [its own fix](unwrap-with-a-tolerance.md).
 
 **Test.** `TestGapsOfSomeStreamsDoNotLimitAResampledJoin`.
