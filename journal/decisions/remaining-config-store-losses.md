@@ -28,6 +28,9 @@ A node does not watch the version vector. It notices a rollback by reading back 
 The complete mirror in the same test stops. Replicas have complete mirrors, and a node needs them for each write and query, so a node can serve such a state only if its replicas never saw the lost change.
 Watching the vector on every node would close the rest, but every flush changes the vector, which is the load that the partial mirror exists to avoid. That was not built.
 
+Nor was a periodic read of the vector. It must follow the lost change and precede the rollback, so it would only narrow the case. The keys of the writers are not ordered by revision, so each read lists all of them,
+on every node after each takeover, which is when etcd is busiest. Stopping a node whenever its watch has been compacted would be safe, but would restart every node that was cut off for longer than `--etcd-history`.
+
 ## A key was lost once when all coordinators restarted
 
 The [probable cause](coordinator-rejoin.md#a-lost-key) is fixed. The rule was read again for another cause. A member resumes only while the running voters and the newer waiting disks are fewer than a majority.

@@ -71,6 +71,14 @@ func TestLargeReplyIsStreamedAndHasItsLateWarningsInTrailers(t *testing.T) {
 	})
 }
 
+func TestEachForwardingHeaderShowsAProxy(t *testing.T) {
+	for _, name := range []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/raw", nil)
+		request.Header.Set(name, "value")
+		assert.True(t, mayLoseTrailers(request), name)
+	}
+}
+
 func TestHeadersHaveAWarningOfEachCode(t *testing.T) {
 	response := httptest.NewRecorder()
 	body := &replyBody{response: response}

@@ -46,7 +46,7 @@ const (
 		"its trailers have all warnings, as has the header of a smaller query"
 )
 
-var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"}
+var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"}
 
 var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, replyBufferBytes) }}
 
