@@ -166,14 +166,14 @@ func (s expiredSource) DigestTimes(ctx context.Context, ids []series.StreamID, i
 	return results, err
 }
 
-// listWarningsWithoutDigests queries pointCount samples, which have the even times. The word of movedTime is at wordTime instead.
-func listWarningsWithoutDigests(t *testing.T, pointCount, movedTime, wordTime int64) []series.Warning {
+// listWarningsWithoutDigests queries pointCount samples, which have the even times. The word of the second one is at wordTime instead.
+func listWarningsWithoutDigests(t *testing.T, pointCount, wordTime int64) []series.Warning {
 	source, samples := expiredSource{newEmptySource(1000)}, map[int64]float64{}
 	for index := range pointCount {
 		samples[2*index] = 0
 	}
 	words := maps.Clone(samples)
-	delete(words, movedTime)
+	delete(words, 2)
 	words[wordTime] = 0
 	source.addStream("V", nil, samples)
 	source.addStream("status", nil, words)
@@ -184,15 +184,15 @@ func listWarningsWithoutDigests(t *testing.T, pointCount, movedTime, wordTime in
 }
 
 func TestEqualCountsWithoutDigestsAreCompared(t *testing.T) {
-	require.Empty(t, listWarningsWithoutDigests(t, 100, 2, 2))
-	require.Len(t, listWarningsWithoutDigests(t, 100, 2, 3), 1)
-	require.Empty(t, listWarningsWithoutDigests(t, maxComparedPoints, 2, 2))
-	require.Len(t, listWarningsWithoutDigests(t, maxComparedPoints, 2, maxComparedPoints+1), 1)
+	require.Empty(t, listWarningsWithoutDigests(t, 100, 2))
+	require.Len(t, listWarningsWithoutDigests(t, 100, 3), 1)
+	require.Empty(t, listWarningsWithoutDigests(t, maxComparedPoints, 2))
+	require.Len(t, listWarningsWithoutDigests(t, maxComparedPoints, maxComparedPoints+1), 1)
 }
 
 func TestKnownIssueEqualCountsWithoutDigests(t *testing.T) {
 	var err error
-	if len(listWarningsWithoutDigests(t, maxComparedPoints, 2, 3)) == 0 {
+	if len(listWarningsWithoutDigests(t, maxComparedPoints, 3)) == 0 {
 		err = errors.New("the sample without a word has no warning")
 	}
 	expectedfailure.RequireFailure(t, err, "has no warning")
