@@ -44,6 +44,9 @@ type Store struct {
 	AwaitsCheckpoint bool
 }
 
+// HasJoinProgress reports whether a joining store is known to have received its membership object.
+func (s Store) HasJoinProgress() bool { return s.CopiedRangeCount > 0 || s.CopiedBytes > 0 }
+
 // StoreList has the object stores of a cluster in the order of their names. It is empty until a second one
 // is added to the generation, which needs format version 5.
 //

@@ -150,8 +150,8 @@ func (m *Member) checkRevision(ctx context.Context, expected expectation, minRev
 
 // checkVolume returns ErrOutdated if the store is empty.
 func (s *Set) checkVolume(ctx context.Context, m *Member, expected expectation) error {
-	if expected.store.State == cluster.StoreJoining && expected.store.CopiedRangeCount == 0 {
-		return nil // It receives uploads before its membership, which only a recorded progress implies.
+	if expected.store.State == cluster.StoreJoining && !expected.store.HasJoinProgress() {
+		return nil // It receives uploads before its membership, and no root is copied before the first progress.
 	}
 	if expected.isListed {
 		return s.requireMembership(ctx, m, expected)

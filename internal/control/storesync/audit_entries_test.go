@@ -1,13 +1,17 @@
 package storesync
 
 import (
+	"context"
 	"errors"
+	"iter"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/storeset"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -38,5 +42,30 @@ func TestJoinCopiesTheAuditEntriesThatOnlyTheJoiningStoreHas(t *testing.T) {
 		}
 		require.True(t, hasEntry(f.target), "the join has deleted the only copy")
 		require.True(t, hasEntry(f.source), "both stores are synchronized, and one lacks the audit entry")
+	})
+}
+
+// unmountedListing lacks its volume during the first listing of the audit log.
+type unmountedListing struct {
+	objectstore.Store
+	hasListed atomic.Bool
+}
+
+func (s *unmountedListing) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+	if prefix == storeset.AuditPrefix && !s.hasListed.Swap(true) {
+		return createMemoryVolume().List(ctx, prefix)
+	}
+	return s.Store.List(ctx, prefix)
+}
+
+// An interrupted copy with another tool has left the truncated object.
+func TestJoinReplacesNoAuditEntryByATruncatedCopy(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f, _ := newFixture(t, createMemoryVolume, false)
+		require.NoError(t, f.target.Put(t.Context(), auditName, []byte("en")))
+		f.source.setVolume(&unmountedListing{Store: f.source.getVolume()})
+		f.startJoins()
+		f.waitForTarget(cluster.Store.IsSelfSufficient)
+		require.NoError(t, errors.Join(f.findDamage(f.source, f.Snapshot()), f.findDamage(f.target, f.Snapshot())))
 	})
 }

@@ -68,10 +68,14 @@ func (c *continuityCheck) resume(ctx context.Context) error {
 	return c.confirm(ctx)
 }
 
-// runChecks calls confirm until ctx ends. The next call of the copier repeats its refusal.
-func (c *continuityCheck) runChecks(ctx context.Context) {
-	for c.Scheduler.Sleep(ctx, markerInterval) && !c.hasFailed.Load() {
-		_ = c.confirm(ctx)
+// runChecks calls confirm until ctx ends, or until it has excluded the store joining. Flushes fail until then, so that must not wait for the next call of the copier.
+func (c *continuityCheck) runChecks(ctx context.Context, joining cluster.Store) {
+	for c.Scheduler.Sleep(ctx, markerInterval) {
+		if failure := c.confirm(ctx); errors.As(failure, new(refusal)) {
+			if _, err := c.ConfigStore.Update(ctx, cluster.ExcludeStore(joining, failure.Error())); err == nil {
+				return
+			}
+		}
 	}
 }
 

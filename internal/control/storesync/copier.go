@@ -87,7 +87,7 @@ func (s *Service) newCopier(journal cluster.JournalID, joining cluster.Store, st
 func (c *copier) beginMembership(ctx context.Context, hasBase bool) error {
 	state := c.ConfigStore.Snapshot()
 	isMember, err := c.destination.HasMembership(ctx, state, c.progress.JoinNumber)
-	if err == nil && !isMember && c.progress.CopiedRangeCount == 0 {
+	if err == nil && !isMember && !c.progress.HasJoinProgress() {
 		if !hasBase {
 			err = c.checkExistingObjects(ctx, state)
 		}
@@ -95,10 +95,18 @@ func (c *copier) beginMembership(ctx context.Context, hasBase bool) error {
 			err = c.destination.BeginMembership(ctx, state, c.progress.JoinNumber)
 		}
 	}
-	if err != nil {
+	if err == nil {
+		err = c.continuity.resume(ctx)
+	}
+	if err != nil || c.progress.CopiedRangeCount > 0 {
 		return err
 	}
-	return c.continuity.resume(ctx)
+	// The flushes that follow the first copied root must require the membership. So its one byte is the first progress, which every node must know.
+	c.progress.CopiedBytes = max(c.progress.CopiedBytes, 1)
+	if state, err = c.ConfigStore.Update(ctx, cluster.RecordJoinProgress(c.progress)); err == nil {
+		_, err = c.askAllNodes(ctx, state, new(pb.CheckStoreRequest))
+	}
+	return err
 }
 
 // checkExistingObjects reads them only in the first of the joins that a failing store needs, because that takes as long as their copy.

@@ -118,7 +118,8 @@ func newEmptyFixture(t *testing.T, createVolume func() objectstore.Store, rangeC
 	f.source, f.target = &replaceableStore{fixture: f, volume: createVolume()}, &replaceableStore{fixture: f, volume: createVolume()}
 	f.Service = NewService(Dependencies{
 		Scheduler: task.System, ConfigStore: f, Pins: gc.NewTracker(f.Snapshot), CopyBytesPerSecond: 1 << 40,
-		NewTreeStore: func(objects objectstore.Store) TreeStore { return tree.NewSerialStore(task.System, objects) },
+		IsAuditObjectIntact: func(_ string, content []byte) bool { return string(content) == "entry" },
+		NewTreeStore:        func(objects objectstore.Store) TreeStore { return tree.NewSerialStore(task.System, objects) },
 	})
 	f.changeState(func(state *cluster.State) {
 		state.Stores = cluster.StoreList{JoinCount: 1, Stores: []cluster.Store{{Name: "source"}, {Name: "target", JoinNumber: 1}}}

@@ -290,7 +290,7 @@ func (s *Service) completeJoin(ctx context.Context, journal cluster.JournalID, j
 	if err := copied.beginMembership(ctx, base != nil); err != nil {
 		return err
 	}
-	s.Scheduler.Go(func() { copied.continuity.runChecks(ctx) })
+	s.Scheduler.Go(func() { copied.continuity.runChecks(ctx, joining) })
 	if err := copied.copyAll(ctx); err != nil {
 		return err
 	}

@@ -235,6 +235,23 @@ func TestJoinNoticesAReversionThatDropsOnlyFlushes(t *testing.T) {
 	}
 }
 
+// The volume is missing only between two checks of the copier, which has read the roots and recorded no range.
+func TestJoinLosesNoFlushToAMissingVolumeDuringItsFirstBatch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f, _ := newFixture(t, createMemoryVolume, true)
+		f.CopyBytesPerSecond = requestCostBytes
+		f.startJoins()
+		f.waitForTarget(func(target cluster.Store) bool { return target.State == cluster.StoreJoining })
+		time.Sleep(markerInterval / 2)
+		original := f.target.getVolume()
+		f.target.setVolume(createMemoryVolume())
+		f.flushRanges()
+		f.target.setVolume(original)
+		f.waitForTarget(cluster.Store.IsSelfSufficient)
+		require.NoError(t, f.findDamage(f.target, f.Snapshot()))
+	})
+}
+
 // runInBubble lets the abandoned requests of test finish.
 func runInBubble(t *testing.T, test func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {

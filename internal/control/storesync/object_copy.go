@@ -238,7 +238,7 @@ func (c *copier) copyPrefix(ctx context.Context, prefix string) error {
 	})
 }
 
-// copyFromDestination gives all stores the objects of the destination, sizeByName, that sourceInfos lacks. After
+// copyFromDestination gives all stores the intact objects of the destination, sizeByName, that sourceInfos lacks. After
 // a restore from a store that was absent, only the joining one has the audit entries of that absence. It changes sizeByName.
 func (c *copier) copyFromDestination(ctx context.Context, sourceInfos []objectstore.ObjectInfo, sizeByName map[string]int64) error {
 	for _, info := range sourceInfos {
@@ -251,6 +251,10 @@ func (c *copier) copyFromDestination(ctx context.Context, sourceInfos []objectst
 			return nil // It is deleted or unreadable.
 		} else if err != nil {
 			return err
+		}
+		if !c.IsAuditObjectIntact(names[index], data) { // A source can have an intact copy that its listing has omitted.
+			slog.Error("a joining object store has a damaged object of the audit log", "store", c.destination.Name, "object", names[index])
+			return nil
 		}
 		return c.Stores.Put(ctx, names[index], data)
 	})

@@ -69,6 +69,8 @@ type Dependencies struct {
 	Pins        *gc.Tracker
 	// NewTreeStore returns a store without a cache.
 	NewTreeStore func(objectstore.Store) TreeStore
+	// IsAuditObjectIntact is audit.IsIntact.
+	IsAuditObjectIntact func(name string, content []byte) bool
 	// NodeName is the name in the node's journals.
 	NodeName string
 	// CopyBytesPerSecond bounds the rate at which a joining store is filled.

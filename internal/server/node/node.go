@@ -198,7 +198,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.storeSync = storesync.NewService(storesync.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Stores: n.objects, Pins: n.pins,
 		NewTreeStore: func(objects objectstore.Store) storesync.TreeStore { return dependencies.NewTreeStore(objects, 0) },
-		NodeName:     config.Name, CopyBytesPerSecond: config.StoreCopyBytesPerSecond,
+		NodeName:     config.Name, CopyBytesPerSecond: config.StoreCopyBytesPerSecond, IsAuditObjectIntact: dependencies.IsAuditObjectIntact,
 	})
 	n.configStore.LimitMirror()
 	if err := n.configStore.Load(ctx); err != nil {
