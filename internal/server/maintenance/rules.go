@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/statusname"
@@ -71,7 +72,7 @@ func combineRules(general, specific series.RetentionRule) series.RetentionRule {
 		if combined.StatisticsWidth == 0 || rule.StatisticsAge == 0 || combined.StatisticsAge != 0 && rule.StatisticsAge > combined.StatisticsAge {
 			combined.StatisticsAge = rule.StatisticsAge
 		}
-		combined.StatisticsWidth = rule.StatisticsWidth
+		combined.StatisticsWidth = time.Duration(rollup.FindCommonDivisor(int64(combined.StatisticsWidth), int64(rule.StatisticsWidth)))
 	}
 	return combined
 }

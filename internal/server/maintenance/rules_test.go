@@ -55,3 +55,13 @@ func TestPrefixDeletesOnlyUpToASeparator(t *testing.T) {
 	now := int64(1000*day + time.Hour)
 	require.Contains(t, rules.listSummarizedCutoffs(now), rules.ComputeCutoffs(series.Named("b/summarized0/V"), nil, now).PointsBefore)
 }
+
+func TestPartialPrefixKeepsTheWindowsOfBothRules(t *testing.T) {
+	for _, widths := range []struct{ general, specific, expected time.Duration }{
+		{time.Second, time.Minute, time.Second}, {time.Minute, time.Second, time.Second}, {time.Minute, 45 * time.Second, 15 * time.Second},
+	} {
+		rules := Rules{{Prefix: "dist/", RawAge: time.Hour, StatisticsWidth: widths.general}, {Prefix: "dist/sub7", RawAge: time.Hour, StatisticsWidth: widths.specific}}
+		require.Equal(t, widths.expected, rules.FindRule(series.Named("dist/sub70/V")).StatisticsWidth)
+		require.Equal(t, widths.specific, rules.FindRule(series.Named("dist/sub7/V")).StatisticsWidth)
+	}
+}

@@ -165,9 +165,13 @@ func JoinWidths(first, second int64) int64 {
 	if first == 0 || second == 0 {
 		return first + second
 	}
-	divisor := first
-	for remainder := second; remainder != 0; {
-		divisor, remainder = remainder, divisor%remainder
+	return first / FindCommonDivisor(first, second) * second
+}
+
+// FindCommonDivisor returns the greatest width that divides both. A width of 0 is none.
+func FindCommonDivisor(first, second int64) int64 {
+	for second != 0 {
+		first, second = second, first%second
 	}
-	return first / divisor * second
+	return first
 }
