@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -383,6 +384,57 @@ func TestKnownIssueFlushedRecordsStayWhileAStoreIsAbsent(t *testing.T) {
 			return ""
 		})
 	}), "the flushed records remain")
+}
+
+// No checkpoint has advanced the checkpointed revision since the store left, so the journals have every write, but not the undo.
+func TestScenarioRestoreFromAnAbsentStoreReportsTheLossOfAnUndo(t *testing.T) {
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Node.FlushInterval = true, 4, 4, time.Hour
+	runScript(t, settings, func(c *Cluster) {
+		absent, lost := c.SiteStores[0], c.SiteStores[1]
+		c.WaitForStore(lost, cluster.StoreSynchronized)
+		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+			u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+			u.deleteStream(ctx, 1)
+			_, err := callUntilAnswered(ctx, u, (*nodeService).createSnapshot, &pb.CreateSnapshotRequest{Name: "flush"})
+			c.requireNoError(err)
+			u.scheduler.Sleep(ctx, time.Second)
+			c.InterruptStore(absent, time.Minute, false, listNodeHosts(c)...)
+			for c.getStoreState(absent) != cluster.StoreAbsent {
+				u.scheduler.Sleep(ctx, pollInterval)
+			}
+			return u.undoDeletion(ctx, 1)
+		})
+		c.isRestoring = true
+		crashAllNodes(c)
+		c.LoseConfigStore(0)
+		c.Sleep(50 * time.Millisecond)
+		lost.Empty()
+		lost.isDamaged, c.Bucket = true, absent.Bucket
+		c.InterruptStore(absent, 0, false, listNodeHosts(c)...)
+		requireRefusedRestore(c, "undos")
+		c.loop.Stop()
+	})
+}
+
+// The other two replicas have space for the whole outage.
+func TestKnownIssueReplicaWithASmallQuotaEndsTheSecondCopy(t *testing.T) {
+	t.Parallel()
+	const outage = 40 * time.Second
+	settings := MakeDefaultSettings()
+	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount = true, 4, 4
+	expectedfailure.RequireFailure(t, findScriptViolation(settings, func(c *Cluster) {
+		c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+		c.Settings.Replica.QuotaBytes = 40 << 10
+		c.Replicas[0].Crash(100 * time.Millisecond)
+		c.Sleep(time.Second)
+		c.Settings.Replica.QuotaBytes = settings.Replica.QuotaBytes
+		c.InterruptStore(c.SiteStores[1], outage, false, c.Hosts...)
+		waitForRetention(c, true)
+		if c.Sleep(outage - 10*time.Second); !c.GetState().Stores.RetainsFlushes {
+			c.Fail("a majority keeps the second copy", "the retention has ended")
+		}
+	}), "the retention has ended")
 }
 
 func waitForRetention(c *Cluster, expected bool) {

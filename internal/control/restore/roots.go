@@ -114,7 +114,9 @@ func hasEndedRetention(base *cluster.State, candidates []candidate) bool {
 }
 
 // canReplayFlushes reports whether the journals still hold each flush of base that stored lacks, and no snapshot needs its objects.
+// An undo or a preference is in no journal. It is acknowledged once the synchronized stores have its checkpoint, so stored can lack one if a store has left since.
 func (r *restorer) canReplayFlushes(base, stored *cluster.State) bool {
 	hasSameSnapshots := maps.EqualFunc(base.Snapshots, stored.Snapshots, func(a, b *cluster.Snapshot) bool { return a.ID == b.ID && a.Creator == b.Creator })
-	return hasSameSnapshots && lineage.PermitsDeletionsOf(stored, base) && permitsAllDeletions(stored, r.candidates)
+	hasLeft := slices.ContainsFunc(stored.Stores.Select(cluster.StoreSynchronized), base.Stores.HasLeft)
+	return hasSameSnapshots && !hasLeft && lineage.PermitsDeletionsOf(stored, base) && permitsAllDeletions(stored, r.candidates)
 }

@@ -13,3 +13,6 @@ The earlier check stays, because a coordinator of 0.5.0 can seal a journal durin
 **Test.** `TestScenarioTakeoverAfterTheMoveOfAMinorityAcknowledgesNoResentWrite` failed for two of its three seeds.
 
 **Cost.** If the recorded replicas that run are no majority, a takeover waits until a node has saved the addresses in the object store. The group cannot commit meanwhile either, and resends already waited. Queries of those ranges now wait too.
+
+That wait is known issue S140. It cannot be removed: a record on only the moved disks is invisible to a restore. It applies only to a move within the outage, as
+`TestScenarioTakeoverNeedsNoObjectStoreOnceTheAddressesAreRecorded` shows.

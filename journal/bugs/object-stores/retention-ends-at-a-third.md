@@ -8,3 +8,12 @@
 - **Tests:** `TestScenarioBusyGroupRetainsFlushesWhileItHasSpace`, `TestScenarioRetainedFlushesYieldToWhatWaitsForARelease`, `TestFlushRetentionLastsWhileTheJournalHasSpace`, `TestEndOfTheRetentionReleasesFlushesWithoutAFurtherCheckpoint`.
   `TestScenarioRetainedFlushesYieldToTheJournalQuota` has a quota of 40 KiB instead of 96 KiB, so that the retention ends at the same use, with less space left.
 - **Cost:** the replicas rewrite more segments, and an outage of etcd during the retention has less quota left.
+
+## One small replica ends it for all
+
+This is known issue L50. A model's reading found it, and `TestKnownIssueReplicaWithASmallQuotaEndsTheSecondCopy` confirms it. No fix was built.
+
+| Option | Why not |
+| --- | --- |
+| Let the small replica fill up | The group then has no spare replica for the whole absence. If a large one fails with the config store's quorum, as in the loss of a site, only the small one can end the retention, and it cannot tell that it is needed now |
+| Let only the small replica free its records | A record can be on only that replica and one other. The restore would need to know which records still have a majority, which needs a new stored field |
