@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/lease/leasehttp"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc"
 )
 
@@ -98,10 +99,21 @@ func newGuardOptions(getServer func() *etcdserver.EtcdServer) []grpc.ServerOptio
 	}
 }
 
+// abortIfRaftStopped must be deferred. etcd panics to close the connection of a message that Raft refuses, which net/http would log with a stack.
+func abortIfRaftStopped() {
+	cause := recover()
+	if err, isError := cause.(error); isError && errors.Is(err, raft.ErrStopped) {
+		panic(http.ErrAbortHandler)
+	} else if cause != nil {
+		panic(cause)
+	}
+}
+
 // guardPeerHandler omits the messages of Raft and the renewals of leases. They read no database, and end only after it is closed.
 func guardPeerHandler(server *etcdserver.EtcdServer, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, rafthttp.RaftPrefix) || strings.HasPrefix(request.URL.Path, leasehttp.LeasePrefix) {
+			defer abortIfRaftStopped()
 			next.ServeHTTP(writer, request)
 			return
 		}
