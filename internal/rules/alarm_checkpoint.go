@@ -15,6 +15,12 @@ type alarmCheckpoint struct {
 	Pending map[series.StreamID]intervalSet `json:"pending"`
 }
 
+// continuesAlarm reports whether the subscription from Cursor delivers all changes of the inputs of alarm that Pending lacks.
+func (c alarmCheckpoint) continuesAlarm(alarm *instance) bool {
+	_, exists := c.Pending[alarm.output.ID]
+	return exists && c.Cursor != ""
+}
+
 // savedAlarm is what the records of an alarm contain.
 type savedAlarm struct {
 	state   alarmState
@@ -77,22 +83,27 @@ func (r *alarmRunner) restoreRaisedStates(ctx context.Context, newIndexes []int)
 	return err
 }
 
-// limitHistories makes the history of each alarm that checkpoint lacks start with the points of its inputs. A repair that gives up their catalog ends all cursors.
-func (r *alarmRunner) limitHistories(ctx context.Context, checkpoint alarmCheckpoint) error {
+type nearestTimeFinder func(context.Context, []series.StreamID, int64, series.Direction) ([]*series.Point, error)
+
+// limitHistories makes those transitions final that can depend on a time before the first point of an input or a status stream, unless the subscription
+// reports all changes of the alarm since checkpoint. A repair that gives up the catalog of such a stream ends all cursors.
+func (r *alarmRunner) limitHistories(ctx context.Context, checkpoint alarmCheckpoint, findTimes nearestTimeFinder) error {
 	var ids []series.StreamID
-	var states []*alarmState
+	var owners []*alarmProgress
 	for index, alarm := range r.instances {
-		if _, exists := checkpoint.Pending[alarm.output.ID]; !exists {
-			ids, states = append(ids, alarm.inputIDs...), append(states, slices.Repeat([]*alarmState{&r.progress[index].state}, len(alarm.inputIDs))...)
+		if progress := &r.progress[index]; !checkpoint.continuesAlarm(alarm) && len(progress.history) > 0 {
+			ids, owners = append(ids, alarm.readIDs...), append(owners, slices.Repeat([]*alarmProgress{progress}, len(alarm.readIDs))...)
 		}
 	}
-	points, err := r.connection.NewExecutor().Reader.FindNearestTimes(ctx, ids, series.MinTime, series.Forward)
+	points, err := findTimes(ctx, ids, series.MinTime, series.Forward)
 	for offset, point := range points {
-		start := states[offset].SampleTime + 1
+		progress, end := owners[offset], series.EndOfTime
 		if point != nil {
-			start = min(start, point.Time)
+			end = widenInterval(series.Interval{End: point.Time}, progress.alarm.rule.getViolationSpan()).End
 		}
-		states[offset].HistoryStart = max(states[offset].HistoryStart, start)
+		if count := progress.history.findIndex(end); count > 0 {
+			progress.state.HistoryStart = max(progress.state.HistoryStart, progress.history[count-1].Time+1)
+		}
 	}
 	return err
 }

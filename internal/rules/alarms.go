@@ -92,7 +92,7 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 	if err := r.restoreRaisedStates(ctx, newIndexes); err != nil {
 		return err
 	}
-	if err := r.limitHistories(ctx, checkpoint); err != nil {
+	if err := r.limitHistories(ctx, checkpoint, r.connection.NewExecutor().Reader.FindNearestTimes); err != nil {
 		return err
 	}
 	if err := r.saveProgress(true); err != nil {

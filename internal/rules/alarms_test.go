@@ -95,7 +95,18 @@ func (c *modelCluster) restart() {
 	c.runner.cursor = strconv.Itoa(count)
 	_, err = c.runner.loadAlarms(checkpoint, time.Now())
 	require.NoError(c.t, err)
+	require.NoError(c.t, c.runner.limitHistories(c.t.Context(), checkpoint, c.findFirstTimes))
 	require.NoError(c.t, c.runner.saveProgress(true))
+}
+
+func (c *modelCluster) findFirstTimes(_ context.Context, ids []series.StreamID, _ int64, _ series.Direction) ([]*series.Point, error) {
+	points := make([]*series.Point, len(ids))
+	for offset, id := range ids {
+		if stored := c.stored[slices.Index(series.ListIDs(modelStreams), id)]; len(stored) > 0 {
+			points[offset] = &series.Point{Time: slices.Min(slices.Collect(maps.Keys(stored)))}
+		}
+	}
+	return points, nil
 }
 
 func (c *modelCluster) writePoint(index int, pointTime int64, value float64) {
@@ -404,6 +415,43 @@ func TestExpiredSamplesWithdrawNoChange(t *testing.T) {
 		c.runFor(maxLateDelay)
 		require.Len(t, c.listEvents(), 2)
 		require.True(t, c.runner.progress[0].hasIgnoredChange)
+	})
+}
+
+// The violation lasts from second 1 to 7, and raises the alarm at second 5. One stream then loses its points before lostEnd without an event.
+func TestLossOfFlushedPointsDuringADowntimeWithdrawsNoChange(t *testing.T) {
+	for index, stream := range modelStreams {
+		for _, lostEnd := range []time.Duration{3 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(stream.Name, "/", lostEnd), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startModelCluster(t, 1, newModelRule(4*time.Second))
+					for _, value := range []float64{0, 6, 6, 6, 6, 6, 6, 6, 0} {
+						c.writeFrame(time.Now().UnixNano()+1, value, 0)
+						c.runFor(time.Second)
+					}
+					maps.DeleteFunc(c.stored[index], func(pointTime int64, _ float64) bool { return pointTime < c.start+int64(lostEnd) })
+					time.Sleep(2 * maxClockOffset)
+					c.restart()
+					c.runFor(5 * correctionDelay)
+					require.Len(t, c.listEvents(), 2)
+				})
+			})
+		}
+	}
+}
+
+func TestBacklogBeforeTheFirstSampleRaisesAnAlarmAfterADowntime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startModelCluster(t, 1, newModelRule(0))
+		time.Sleep(time.Minute)
+		c.writeFrame(time.Now().UnixNano(), 0, 0)
+		c.runTick()
+		require.NoError(t, c.runner.saveProgress(true))
+		time.Sleep(2 * maxClockOffset)
+		c.restart()
+		c.writeFrame(c.start+1, 6, 0)
+		c.runFor(5 * correctionDelay)
+		c.requireModelChanges()
 	})
 }
 
