@@ -68,6 +68,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 // StartCursor returns the cursor that precedes the first batch.
 func (s *Subscription) StartCursor() string { return s.startCursor }
 
+// HasReachedCursor reports whether a holder of cursor has received all changes that precede target, which is the StartCursor of a new subscription to the same cluster.
+func HasReachedCursor(cursor, target string) bool { return subscriber.HasReached(cursor, target) }
+
 // Next returns the changes that have arrived. Without any, it returns an empty batch with a newer cursor within
 // 200 ms. It fails with series.CodeNotFound if the cursor has expired. Only one goroutine may call it at a time.
 func (s *Subscription) Next(ctx context.Context) (series.ChangeBatch, error) {

@@ -13,12 +13,22 @@ type alarmCheckpoint struct {
 	Cursor  string                          `json:"cursor"`
 	Time    int64                           `json:"time"`
 	Pending map[series.StreamID]intervalSet `json:"pending"`
+	// isStale is set if the catch-up from Cursor would delay the live samples for longer than their own evaluation does.
+	isStale bool
 }
 
-// continuesAlarm reports whether the subscription from Cursor delivers all changes of the inputs of alarm that Pending lacks.
+// continuesAlarm reports whether the live subscription delivers all changes of the inputs of alarm that Pending lacks.
 func (c alarmCheckpoint) continuesAlarm(alarm *instance) bool {
 	_, exists := c.Pending[alarm.output.ID]
-	return exists && c.Cursor != ""
+	return exists && !c.isStale
+}
+
+// getLiveCursor returns the cursor for the subscription that delivers the live samples.
+func (c alarmCheckpoint) getLiveCursor() string {
+	if c.isStale {
+		return ""
+	}
+	return c.Cursor
 }
 
 // savedAlarm is what the records of an alarm contain.
@@ -30,18 +40,18 @@ type savedAlarm struct {
 
 func formatFlaggedKey(id series.StreamID) string { return id.String() + "/flagged" }
 
-// loadCheckpoint omits a cursor whose catch-up would delay the live samples for longer than their own evaluation does.
 func (r *alarmRunner) loadCheckpoint(now time.Time) (checkpoint alarmCheckpoint, _ error) {
 	err := r.state.loadRecord(alarmsKey, &checkpoint)
-	if checkpoint.Time < now.Add(-maxClockOffset).UnixNano() {
-		checkpoint = alarmCheckpoint{}
-	}
+	checkpoint.isStale = checkpoint.Time < now.Add(-maxClockOffset).UnixNano()
 	return checkpoint, err
 }
 
-// loadAlarms returns the indexes of the alarms without a record, which start at now. An alarm that checkpoint lacks revises its downtime, and the maxRescanAge before now.
+// loadAlarms returns the indexes of the alarms without a record, which start at now. An alarm that checkpoint does not continue revises its downtime, and the maxRescanAge before now.
 func (r *alarmRunner) loadAlarms(checkpoint alarmCheckpoint, now time.Time) (newIndexes []int, err error) {
 	r.progress, r.saved = make([]alarmProgress, len(r.instances)), make([]savedAlarm, len(r.instances))
+	if checkpoint.isStale && checkpoint.Cursor != "" {
+		r.downtime = downtime{cursor: checkpoint.Cursor, checkpointTime: checkpoint.Time, rescanStarts: make([]int64, len(r.instances))}
+	}
 	for index, alarm := range r.instances {
 		id, saved := alarm.output.ID, &r.saved[index]
 		if err := r.state.loadRecord(id.String(), &saved.state); err != nil {
@@ -59,11 +69,13 @@ func (r *alarmRunner) loadAlarms(checkpoint alarmCheckpoint, now time.Time) (new
 		} else if progress.state.Definition == saved.state.Definition {
 			progress.history = saved.history
 		}
-		pending, exists := checkpoint.Pending[id]
-		if !exists {
-			pending = intervalSet{{Start: max(progress.state.HistoryStart, now.Add(-maxRescanAge).UnixNano()), End: progress.state.SampleTime + 1}}
+		rescanStart := max(progress.state.HistoryStart, now.Add(-maxRescanAge).UnixNano())
+		if progress.changed.add(checkpoint.Pending[id]...); !checkpoint.continuesAlarm(alarm) {
+			progress.changed.add(series.Interval{Start: rescanStart, End: progress.state.SampleTime + 1})
 		}
-		progress.changed.add(pending...)
+		if r.downtime.cursor != "" {
+			r.downtime.rescanStarts[index] = min(rescanStart, progress.state.SampleTime+1)
+		}
 		progress.changed.add(series.Interval{Start: min(progress.state.SampleTime+1, now.UnixNano()), End: r.feed.findInputsEnd(index)})
 		r.progress[index] = progress
 	}
@@ -124,6 +136,9 @@ func (r *alarmRunner) saveProgress(isCheckpoint bool) error {
 	clear(r.unsavedEvents)
 	if isCheckpoint {
 		checkpoint := alarmCheckpoint{Cursor: r.cursor, Time: time.Now().UnixNano(), Pending: map[series.StreamID]intervalSet{}}
+		if r.downtime.cursor != "" {
+			checkpoint.Cursor, checkpoint.Time = r.downtime.cursor, r.downtime.checkpointTime
+		}
 		for index, alarm := range r.instances {
 			r.addRecords(records, index)
 			checkpoint.Pending[alarm.output.ID] = r.progress[index].listPending()

@@ -39,6 +39,7 @@ type alarmRunner struct {
 	progress []alarmProgress
 	feed     *feed
 	cursor   string
+	downtime downtime
 	// unsavedEvents is by the index of the alarm.
 	unsavedEvents map[int][]event
 }
@@ -72,12 +73,12 @@ func (r *alarmRunner) followInputs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	subscription, err := r.feed.subscribe(ctx, r.connection, checkpoint.Cursor)
+	subscription, err := r.feed.subscribe(ctx, r.connection, checkpoint.getLiveCursor())
 	if err == nil {
 		defer subscription.Close()
 		err = r.evaluateChanges(ctx, subscription, checkpoint)
 	}
-	if checkpoint.Cursor != "" && isRefusedCursor(err) {
+	if checkpoint.getLiveCursor() != "" && isRefusedCursor(err) {
 		return cmp.Or(r.state.save(map[string]any{alarmsKey: nil}, nil), err)
 	}
 	return err
@@ -135,6 +136,7 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 		})
 	})
 	group.Go(func() { r.watchConflicts(ctx) })
+	group.Go(func() { r.catchUpWithDowntime(ctx, subscription.StartCursor()) })
 	fail(consumeChanges(ctx, subscription, r.applyChanges))
 	group.Wait()
 	return cmp.Or(r.saveProgress(true), context.Cause(ctx))

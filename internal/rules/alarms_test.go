@@ -17,7 +17,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -84,7 +83,7 @@ func (c *modelCluster) restart() {
 	checkpoint, err := c.runner.loadCheckpoint(time.Now())
 	require.NoError(c.t, err)
 	count := len(c.changes)
-	if checkpoint.Cursor != "" {
+	if checkpoint.getLiveCursor() != "" {
 		count, err = strconv.Atoi(checkpoint.Cursor)
 		require.NoError(c.t, err)
 	}
@@ -97,6 +96,13 @@ func (c *modelCluster) restart() {
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.runner.limitHistories(c.t.Context(), checkpoint, c.findFirstTimes))
 	require.NoError(c.t, c.runner.saveProgress(true))
+}
+
+// catchUpWithDowntime delivers the changes that the live subscription has omitted.
+func (c *modelCluster) catchUpWithDowntime() {
+	start, err := strconv.Atoi(c.runner.downtime.cursor)
+	require.NoError(c.t, err)
+	c.runner.applyDowntimeChanges(c.runner.newDowntimeFeed(), series.ChangeBatch{Changes: c.changes[start:]})
 }
 
 func (c *modelCluster) findFirstTimes(_ context.Context, ids []series.StreamID, _ int64, _ series.Direction) ([]*series.Point, error) {
@@ -330,25 +336,32 @@ func TestAlarmEvaluatesSamplesThatAreDaysLate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOldBacklogDuringADowntime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startModelCluster(t, 1, newModelRule(0))
-		c.writeFrame(c.start+1, 0, 0)
-		c.runTick()
-		time.Sleep(72 * time.Hour)
-		c.writeFrame(time.Now().UnixNano(), 0, 0)
-		c.runTick()
-		require.NoError(t, c.runner.saveProgress(true))
-		time.Sleep(2 * maxClockOffset)
-		c.writeFrame(c.start+int64(time.Hour), 6, 0)
-		c.restart()
-		c.runFor(10 * correctionDelay)
-		var err error
-		if require.Empty(t, c.runner.progress[0].listPending()); len(c.listEvents()) == 0 {
-			err = errors.New("the backlog has raised no alarm")
-		}
-		expectedfailure.RequireFailure(t, err, "raised no alarm")
-	})
+// The backlog arrives during the downtime, or so shortly before it that its revision is still pending.
+func TestOldBacklogRaisesAnAlarmAfterADowntime(t *testing.T) {
+	for _, isPending := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPending=", isPending), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startModelCluster(t, 1, newModelRule(0))
+				c.writeFrame(c.start+1, 0, 0)
+				c.runTick()
+				time.Sleep(72 * time.Hour)
+				c.writeFrame(time.Now().UnixNano(), 0, 0)
+				c.runTick()
+				require.NoError(t, c.runner.saveProgress(true))
+				if c.writeFrame(c.start+int64(time.Hour), 6, 0); isPending {
+					c.runTick()
+					require.NoError(t, c.runner.saveProgress(true))
+				}
+				time.Sleep(2 * maxClockOffset)
+				c.restart()
+				c.restart()
+				c.catchUpWithDowntime()
+				c.runFor(10 * correctionDelay)
+				c.requireModelChanges()
+				require.Len(t, c.listEvents(), 2)
+			})
+		})
+	}
 }
 
 // Two violations of 1 s are 5 s apart. A flag follows the first, and then a late write or the deletion of that flag.

@@ -55,21 +55,36 @@ func formatCursor(clusterID uint64, cursor Cursor) string {
 
 // ParseCursor parses the text that a subscription to the cluster has returned.
 func ParseCursor(clusterID uint64, text string) (Cursor, error) {
+	cursor, actualClusterID, err := decodeCursor(text)
+	if err == nil && actualClusterID != clusterID {
+		return Cursor{}, series.Errorf(series.CodeInvalid,
+			"the cursor belongs to cluster %016x, expected %016x", actualClusterID, clusterID)
+	}
+	return cursor, err
+}
+
+func decodeCursor(text string) (_ Cursor, clusterID uint64, _ error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	decoder := wire.NewCheckedDecoder(encoded, cursorVersion)
-	actualClusterID := decoder.ReadUint64()
+	clusterID = decoder.ReadUint64()
 	cursor := Cursor{Stamp: readStamp(decoder)}
 	if decoder.HasMore() && len(text) <= maxCursorLength {
 		cursor.detail = readDetail(decoder)
 	}
 	if err != nil || decoder.Finish() != nil || cursor.Stamp.IsZero() {
-		return Cursor{}, series.Errorf(series.CodeInvalid, "cursor %.64q is not one that a subscription returned", text)
+		return Cursor{}, 0, series.Errorf(series.CodeInvalid, "cursor %.64q is not one that a subscription returned", text)
 	}
-	if actualClusterID != clusterID {
-		return Cursor{}, series.Errorf(series.CodeInvalid,
-			"the cursor belongs to cluster %016x, expected %016x", actualClusterID, clusterID)
+	return cursor, clusterID, nil
+}
+
+// HasReached reports whether text and targetText are cursors of one cluster, and text has reached the latest stamp of targetText for all keys.
+func HasReached(text, targetText string) bool {
+	cursor, clusterID, err := decodeCursor(text)
+	target, targetClusterID, targetError := decodeCursor(targetText)
+	if target.detail != nil {
+		target.Stamp = stamp.Max(target.Stamp, target.detail.latest)
 	}
-	return cursor, nil
+	return err == nil && targetError == nil && clusterID == targetClusterID && !cursor.Stamp.Before(target.Stamp)
 }
 
 func appendStamp(buffer []byte, value stamp.Stamp) []byte {

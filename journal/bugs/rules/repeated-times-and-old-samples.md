@@ -19,6 +19,6 @@ The process lists the conflicts of its inputs, and revises those that have chang
 An import into the time since an alarm began now sends late changes. A placeholder that a device does not flag raises an alarm until the other run is preferred.
 In one run of `BenchmarkRules/rate=30`, which has no conflicts, the process used 0.50 cores, and the delays were 92 ms at the median and 230 ms at most. The load of the nodes, and a fleet with long conflicts, are not measured.
 
-**What remains.** Frames that repeat times of over 24 hours ago. Writes of such times while the process is stopped for over 10 minutes, unless they follow the alarm's last sample.
+**What remains.** Frames that repeat times of over 24 hours ago. Writes of such times during a downtime were [fixed later](old-backlog-during-a-downtime.md).
 
 **Tests.** `TestOutputs/repeated`, which was an expected failure, `TestAlarmEvaluatesSamplesThatAreDaysLate`, `TestConflictIsEvaluatedAsItChangesAndOnceItHasSettled`, `TestPreferenceDecidesOnlyAgainstEarlierRuns`.
