@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	alarmInterval = 100 * time.Millisecond
 	// An alarm is stale if its last sample is older than staleAge.
 	staleAge = time.Minute
+	// A job with more runs than maxOrdinaryRunCount, as of a device whose FRACSEC is stuck, delays only other such jobs.
+	maxOrdinaryRunCount = 8
 )
 
 // alarmRunner evaluates the alarms of a plan.
@@ -101,31 +104,16 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 	}
 	r.logger.Info("evaluating alarms", "count", len(r.instances))
 	ctx, fail := context.WithCancelCause(ctx)
-	runBatch := func(jobs []job) {
-		for _, group := range groupJobs(jobs) {
-			readError := readPoints(ctx, r.connection, group)
-			if readError == nil {
-				readError = readVersions(ctx, r.connection, group)
-			}
-			if readError != nil {
-				r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
-				task.System.Sleep(ctx, minRetryDelay)
-			}
-			if err := r.finishJobs(ctx, group, readError); err != nil {
-				fail(err)
-			}
-		}
-	}
-	liveLanes, revisionLanes := newLanes(r.connection, runBatch), newLanes(r.connection, runBatch)
+	liveLanes, revisionLanes := r.newAlarmLanes(ctx, fail), r.newAlarmLanes(ctx, fail)
 	var group sync.WaitGroup
 	group.Go(func() {
 		task.System.Repeat(ctx, alarmInterval, func() {
 			liveJobs, revisionJobs := r.takeJobs()
-			liveLanes.addJobs(liveJobs)
-			revisionLanes.addJobs(revisionJobs)
+			liveLanes.ordinary.addJobs(liveJobs)
+			revisionLanes.ordinary.addJobs(revisionJobs)
 		})
-		liveLanes.group.Wait()
-		revisionLanes.group.Wait()
+		liveLanes.waitUntilIdle()
+		revisionLanes.waitUntilIdle()
 	})
 	group.Go(func() {
 		task.System.Repeat(ctx, checkpointInterval, func() {
@@ -140,6 +128,45 @@ func (r *alarmRunner) evaluateChanges(ctx context.Context, subscription *client.
 	fail(consumeChanges(ctx, subscription, r.applyChanges))
 	group.Wait()
 	return cmp.Or(r.saveProgress(true), context.Cause(ctx))
+}
+
+// alarmLanes moves each job with over maxOrdinaryRunCount runs from ordinary to slow, because it needs a query for each.
+type alarmLanes struct{ ordinary, slow *lanes }
+
+func (r *alarmRunner) newAlarmLanes(ctx context.Context, fail func(error)) alarmLanes {
+	slow := newLanes(r.connection, func(jobs []job) { r.runBatch(ctx, jobs, math.MaxInt, fail) })
+	return alarmLanes{newLanes(r.connection, func(jobs []job) { slow.addJobs(r.runBatch(ctx, jobs, maxOrdinaryRunCount, fail)) }), slow}
+}
+
+func (l alarmLanes) waitUntilIdle() {
+	l.ordinary.group.Wait()
+	l.slow.group.Wait()
+}
+
+// runBatch finishes jobs, apart from those with over maxRunCount runs, which it returns without their points.
+func (r *alarmRunner) runBatch(ctx context.Context, jobs []job, maxRunCount int, fail func(error)) (remaining []job) {
+	for _, group := range groupJobs(jobs) {
+		readError := readPoints(ctx, r.connection, group)
+		if readError == nil {
+			readError = readVersions(ctx, r.connection, group, maxRunCount)
+		}
+		if readError != nil {
+			r.reportFailure(ctx, "cannot read the inputs of alarms", readError)
+			task.System.Sleep(ctx, minRetryDelay)
+		}
+		group = slices.DeleteFunc(group, func(current job) bool {
+			isRemaining := current.exceedsRunLimit
+			if isRemaining {
+				current.points, current.exceedsRunLimit = nil, false
+				remaining = append(remaining, current)
+			}
+			return isRemaining
+		})
+		if err := r.finishJobs(ctx, group, readError); err != nil {
+			fail(err)
+		}
+	}
+	return remaining
 }
 
 func (r *alarmRunner) applyChanges(batch series.ChangeBatch) {

@@ -37,6 +37,8 @@ type job struct {
 	// needsVersions is set if the job of an alarm must read versions.
 	needsVersions bool
 	versions      []runVersion
+	// exceedsRunLimit is set if readVersions has omitted the job.
+	exceedsRunLimit bool
 }
 
 // observeExpiry returns a client whose reads fill expiredBefore.

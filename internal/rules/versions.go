@@ -28,8 +28,8 @@ func listUndecidedRuns(conflict series.Conflict) []series.RunID {
 	})
 }
 
-// readVersions sets the versions of those jobs of a group that need them. It follows readPoints.
-func readVersions(ctx context.Context, connection *client.Client, jobs []job) error {
+// readVersions sets the versions of those jobs of a group that need them, and have at most maxRunCount runs. It follows readPoints.
+func readVersions(ctx context.Context, connection *client.Client, jobs []job, maxRunCount int) error {
 	var ids []series.StreamID
 	indexes, interval := map[series.StreamID]int{}, jobs[0].interval
 	for _, member := range jobs {
@@ -48,13 +48,13 @@ func readVersions(ctx context.Context, connection *client.Client, jobs []job) er
 			for _, id := range member.instance.readIDs {
 				own = append(own, conflicts[indexes[id]]...)
 			}
-			err = member.readRuns(ctx, connection, own)
+			err = member.readRuns(ctx, connection, own, maxRunCount)
 		}
 	}
 	return err
 }
 
-func (j *job) readRuns(ctx context.Context, connection *client.Client, conflicts []series.Conflict) error {
+func (j *job) readRuns(ctx context.Context, connection *client.Client, conflicts []series.Conflict, maxRunCount int) error {
 	intervalsByRun := map[series.RunID][]series.Interval{}
 	for _, conflict := range conflicts {
 		if affected := intersectIntervals(conflict.Interval, j.instance.addMargins(j.interval)); affected.Start < affected.End {
@@ -63,7 +63,7 @@ func (j *job) readRuns(ctx context.Context, connection *client.Client, conflicts
 			}
 		}
 	}
-	if len(intervalsByRun) == 0 {
+	if j.exceedsRunLimit = len(intervalsByRun) > maxRunCount; len(intervalsByRun) == 0 || j.exceedsRunLimit {
 		return nil
 	}
 	ids := j.instance.readIDs

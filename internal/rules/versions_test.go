@@ -5,6 +5,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -60,10 +61,43 @@ func TestKnownIssueRevisionReadsEachRunByItself(t *testing.T) {
 	require.NoError(t, err)
 
 	writeCount.Store(0)
-	require.NoError(t, readVersions(t.Context(), connection, jobs))
+	require.NoError(t, readVersions(t.Context(), connection, jobs, math.MaxInt))
 	require.Len(t, jobs[0].versions, runCount)
 	if actual := writeCount.Load(); actual > maxWriteCount {
 		err = fmt.Errorf("the read of %d runs has sent %d messages, expected at most %d", runCount, actual, maxWriteCount)
 	}
 	expectedfailure.RequireFailure(t, err, "messages, expected at most")
+}
+
+// Both jobs share a batch. The slow lanes start only after the ordinary ones have ended.
+func TestJobWithManyRunsDelaysNoOtherJob(t *testing.T) {
+	c := startOldAlarm(t)
+	connection := c.engine.connection
+	for _, stream := range modelStreams[1:] {
+		clustertest.WriteRun(t, connection, series.MakeRunID(1, 1), stream.Name, []int64{1, 2}, []float64{0, 0})
+	}
+	clustertest.WriteRun(t, connection, series.MakeRunID(1, 1), modelStreams[0].Name, []int64{1, 2}, []float64{0, 6})
+	for index := range int64(maxOrdinaryRunCount + 1) {
+		for column, value := range []float64{float64(6 + index), 0, 0} {
+			clustertest.WriteRun(t, connection, series.MakeRunID(2+index, 1), modelStreams[column].Name, []int64{1}, []float64{value})
+		}
+	}
+	runner := newAlarmRunner(c.engine, []*instance{c.alarm, c.alarm})
+	runner.progress, runner.saved = []alarmProgress{{alarm: c.alarm}, {alarm: c.alarm}}, make([]savedAlarm, 2)
+	started, release := runner.newAlarmLanes(t.Context(), func(err error) { t.Error(err) }), make(chan struct{})
+	runSlowBatch := started.slow.runBatch
+	started.slow.runBatch = func(jobs []job) {
+		<-release
+		runSlowBatch(jobs)
+	}
+	started.ordinary.addJobs([]job{
+		{index: 0, instance: c.alarm, interval: series.Interval{Start: 1, End: 2}, needsVersions: true},
+		{index: 1, instance: c.alarm, interval: series.Interval{Start: 2, End: 3}, needsVersions: true},
+	})
+	started.ordinary.group.Wait()
+	actual := []bool{runner.progress[0].state.IsRaised, runner.progress[1].state.IsRaised}
+	close(release)
+	started.waitUntilIdle()
+	require.Equal(t, []bool{false, true}, actual)
+	require.True(t, runner.progress[0].state.IsRaised)
 }
