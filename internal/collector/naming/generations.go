@@ -30,6 +30,8 @@ type layout struct {
 	// group identifies the group among those of its device. key differs if a member was added, removed or moved.
 	group, key  string
 	changeCount uint16
+	// parentGroup, unless empty, is in every configuration that can have this group. Its periods show when this one has had no members.
+	parentGroup string
 	// formatFirstName returns the name of the first stream of a generation above 0. It is nil if the group has no such streams.
 	formatFirstName func(generation int) string
 	// findInitialStream returns the first stream of generation 0, or nil if it does not exist.
@@ -122,6 +124,29 @@ func (l layout) proposePeriod(periods []period, start int64) (_ period, isRecord
 	return proposed, false
 }
 
+// findReplacedPeriod returns the period of another layout that l follows at start.
+func (l layout) findReplacedPeriod(history map[string][]period, start int64) (_ period, exists bool) {
+	periods := history[l.group]
+	if len(periods) == 0 {
+		periods = history[l.parentGroup]
+	}
+	count := countPeriodsUntil(periods, start)
+	if start == 0 || count == 0 || periods[count-1].Key == l.key {
+		return period{}, false
+	}
+	return periods[count-1], true
+}
+
+func hasHadMembers(history map[string][]period) bool {
+	emptyKey := formatHash(nil)
+	for _, periods := range history {
+		if slices.ContainsFunc(periods, func(next period) bool { return next.Key != emptyKey }) {
+			return true
+		}
+	}
+	return false
+}
+
 // formatBoundary returns period.Boundary for a use of l that follows between.
 func (l layout) formatBoundary(between period) string {
 	if between.ChangeCount < l.changeCount {
@@ -166,14 +191,14 @@ func (r *Resolver) hasEarlierUse(ctx context.Context, l layout, generation int, 
 }
 
 // resolveGenerations returns the period of each of layouts, which are those of a configuration that has applied since start.
-// A group without members matters only if it has had some.
+// A group with a parentGroup and without members is recorded only if it has had some.
 func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, layouts []layout, start int64) ([]period, error) {
 	proposed := make([]period, len(layouts))
 	var added, probed []int
 	previousPeriods := map[int]period{} // For each of layouts that replaces another.
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
-	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), len(history) == 0
+	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), !hasHadMembers(history)
 	for index, current := range layouts {
 		var isRecorded bool
 		periods := history[current.group]
@@ -182,13 +207,12 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		}
 		if current.formatFirstName != nil {
 			probed = append(probed, index)
-			if count := countPeriodsUntil(periods, start); start > 0 && count > 0 && periods[count-1].Key != current.key {
-				previous := periods[count-1]
+			if previous, exists := current.findReplacedPeriod(history, start); exists {
 				previous.Start = cmp.Or(previous.Start, r.histories[deviceName].FirstTime)
 				previousPeriods[index] = previous
 			}
 		}
-		if current.formatFirstName != nil || len(periods) > 0 {
+		if current.formatFirstName != nil || len(periods) > 0 || current.parentGroup == "" {
 			added = append(added, index)
 		}
 	}

@@ -41,10 +41,19 @@ func (r *Resolver) findUnnamedStream(ctx context.Context, kind positionGroup) (*
 	if err != nil {
 		return nil, err
 	}
-	if plain := stored[0]; plain != nil && (getPositionsHash(plain.Tags[definitionTag]) == hash || kind.findPositionsOwner(candidates, stored[2:]) == earlierStreams) {
+	isEarlier := kind.findPositionsOwner(candidates, stored[2:]) == earlierStreams && !kind.replacesNamedWord(candidates, stored[2:])
+	if plain := stored[0]; plain != nil && (getPositionsHash(plain.Tags[definitionTag]) == hash || isEarlier) {
 		return plain, nil
 	}
 	return stored[1], nil
+}
+
+// replacesNamedWord reports whether the stored stream at the position of a digital word of g has other bit names.
+func (g positionGroup) replacesNamedWord(candidates []series.Stream, stored []*series.Stream) bool {
+	return strings.HasSuffix(g.stem, "/digital") && slices.ContainsFunc(g.members, func(word *channel) bool {
+		index := slices.IndexFunc(candidates, func(candidate series.Stream) bool { return candidate.Name == g.getCandidateName(word) })
+		return index >= 0 && stored[index] != nil && stored[index].Tags[definitionTag] != word.definition && word.differsInTags(stored[index], word.keys...)
+	})
 }
 
 // listEqualChannels returns the groups of the channels of kind that share a name, and those of formerGroups that have ceased to.
@@ -66,6 +75,7 @@ func (r *Resolver) listEqualChannels(kind positionGroup, formerGroups []string) 
 			members = nil
 		}
 		equal := newOrderedChannels(group, key, kind.changeCount, members)
+		equal.parentGroup = kind.stem
 		equal.findInitialStream = func(ctx context.Context) (*series.Stream, error) { return r.lookUpStream(ctx, members[0].key) }
 		groups = append(groups, equal)
 	}

@@ -275,16 +275,50 @@ func TestHistoryBeginsBetweenTwoUsesOfALayout(t *testing.T) {
 	}
 }
 
-// The later collector has no period of the group, because it has had no members.
-func TestKnownIssueHistoryBeginsWithoutOrderedChannels(t *testing.T) {
-	catalog := newFakeCatalog()
-	former, later := catalog.resolveFirstPhasor(t, catalog.createResolver(), "XX", 0, 100), catalog.createResolver()
-	catalog.resolveFirstPhasor(t, later, "X", 1, 200)
-	var err error
-	if catalog.resolveFirstPhasor(t, later, "XX", 2, 300) == former {
-		err = fmt.Errorf("another channel continues %s", former)
+// A second collector starts in the period between, in which the station has no channels that only their order identifies.
+func TestHistoryBeginsWithoutOrderedChannels(t *testing.T) {
+	for _, history := range [][2]string{{"XX", "X"}, {"XX", "Y"}, {"aa", "X"}, {"a", "X"}, {"aa", "XY"}, {"aX", "YX"}, {"XX", "XY"}} {
+		ordered, between := history[0], history[1]
+		for _, isReturn := range []bool{false, true} {
+			for _, countStep := range []uint16{0, 1} {
+				for _, mode := range []string{"first", "last", "only"} {
+					description := fmt.Sprintf("%v: isReturn=%t countStep=%d %s", history, isReturn, countStep, mode)
+					catalog, former := newFakeCatalog(), ""
+					earlier, later := catalog.createResolver(), catalog.createResolver()
+					if isReturn {
+						former = catalog.resolveFirstPhasor(t, earlier, ordered, 0, 100)
+					}
+					catalog.resolveFirstPhasor(t, earlier, between, countStep, 200)
+					catalog.resolveFirstPhasor(t, later, between, countStep, 250)
+					var names []string
+					for _, r := range map[string][]*Resolver{"first": {later, earlier}, "last": {earlier, later}, "only": {later}}[mode] {
+						names = append(names, catalog.resolveFirstPhasor(t, r, ordered, 2*countStep, 300))
+					}
+					names = append(names, catalog.resolveFirstPhasor(t, later, ordered, 2*countStep, 300),
+						catalog.resolveFirstPhasor(t, NewImportResolver(catalog.describeStreams), ordered, 2*countStep, 350))
+					require.NotContains(t, names, former, description)
+					require.Len(t, slices.Compact(names), 1, description)
+					for name, stream := range catalog.streams {
+						require.True(t, isReturn || stream.Tags[layoutStartTag] == "", "%s: %s has a later generation", description, name)
+					}
+				}
+			}
+		}
 	}
-	expectedfailure.RequireFailure(t, err, "another channel continues")
+}
+
+// A collector that has received the station before continues its streams, so one that has not must agree.
+func TestHistoryBeginsWithoutAStation(t *testing.T) {
+	for _, ordered := range []string{"XX", "aa"} {
+		catalog, other := newFakeCatalog(), buildChannels("X")
+		other.Stations[0].Name = "other"
+		earlier, later := catalog.createResolver(), catalog.createResolver()
+		expected := catalog.resolveFirstPhasor(t, earlier, ordered, 0, 100)
+		for _, r := range []*Resolver{later, earlier} {
+			catalog.resolveFirstStream(t, r, other, 200)
+			require.Equal(t, expected, catalog.resolveFirstPhasor(t, r, ordered, 0, 300))
+		}
+	}
 }
 
 // The two configurations have equal bytes, as they do if no collector receives one in between.

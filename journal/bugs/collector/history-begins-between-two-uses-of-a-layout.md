@@ -14,6 +14,4 @@ If the time precedes the layout in between, it takes the next generation. So it 
 **Cost.** One tag, and one lookup for each group whose layout changes. If a collector of 0.5.0 receives a change before a newer one, the newer one takes its streams for those of an earlier use, and writes to others.
 So it does if a node of 0.5.0 withholds the tag from a token with only the scope `write`.
 
-**What remains.** A collector records no period for a group that has not had members. If its history begins while the station has no such channels, it does not notice the return.
-
-**Tests.** `TestHistoryBeginsBetweenTwoUsesOfALayout`, and for the remainder `TestKnownIssueHistoryBeginsWithoutOrderedChannels`.
+**Test.** `TestHistoryBeginsBetweenTwoUsesOfALayout`. A history that begins without such channels has [its own entry](history-begins-without-ordered-channels.md).
