@@ -231,6 +231,20 @@ func (s *State) ListTransferredRanges(previous *State) (transferred []*Range) {
 	return transferred
 }
 
+// RangeCounts has the number of ranges of each journal that owns any.
+type RangeCounts map[JournalID]int
+
+// ApplyChanges turns the counts of previous, which are empty if that is nil, into those of state. It reads only the changed records.
+func (c RangeCounts) ApplyChanges(previous, state *State) {
+	for _, r := range state.ListChangedRanges(previous) {
+		c[r.Owner]++
+		if previous != nil {
+			c[previous.Ranges[r.Index].Owner]--
+		}
+	}
+	maps.DeleteFunc(c, func(id JournalID, count int) bool { return id == 0 || count == 0 })
+}
+
 // ListMembers returns the members of a group by index. It returns nil until
 // every member has registered.
 func (s *State) ListMembers(group string) []*Replica {

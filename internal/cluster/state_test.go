@@ -17,3 +17,14 @@ func TestUnreadyRangesAreCountedUpToALimit(t *testing.T) {
 	require.Equal(t, 4, state.CountUnreadyRanges(len(state.Ranges)))
 	require.Equal(t, 2, state.CountUnreadyRanges(2))
 }
+
+func TestRangeCountsFollowTransfers(t *testing.T) {
+	previous, counts := NewState(1, 3), RangeCounts{}
+	previous.Ranges[0] = previous.Ranges[0].Transfer(1, 0)
+	counts.ApplyChanges(nil, previous)
+	require.Equal(t, RangeCounts{1: 1}, counts)
+	state := previous.Clone()
+	state.Ranges[0], state.Ranges[1] = state.Ranges[0].Transfer(2, 0), state.Ranges[1].Transfer(2, 0)
+	counts.ApplyChanges(previous, state)
+	require.Equal(t, RangeCounts{2: 2}, counts)
+}

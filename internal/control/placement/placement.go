@@ -247,14 +247,16 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 	if !isMassFailure && !formerOwners[0] {
 		doublings += 2
 	}
-	rangeLimit := (len(state.Ranges) + nodeCount - 1) / nodeCount << doublings
+	share := (len(state.Ranges) + nodeCount - 1) / nodeCount
+	rangeLimit := share << doublings
 	if doublings == 0 && waited >= firstRaiseDelay {
 		rangeLimit += rangeLimit / 4
 	}
 
 	plan := p.newPlan(state)
 	moves, remaining := plan.returnRestoredRanges(state, orphans, waited < limitDoublingInterval)
-	moves = append(moves, plan.spreadByOwner(remaining, targetCount, rangeLimit)...)
+	returns, remaining := plan.returnRangesAfterRestart(state, remaining, share, waited < firstRaiseDelay)
+	moves = slices.Concat(moves, returns, plan.spreadByOwner(remaining, targetCount, rangeLimit))
 	steps, guards := slices.Grow([]cluster.Step(nil), len(moves)), map[cluster.JournalID][]*cluster.Journal{}
 	for _, move := range moves {
 		r := state.Ranges[move.Range]

@@ -43,22 +43,26 @@ func (t *takeoverTimer) recordStart(id cluster.JournalID) {
 
 // measureTakeovers observes the state, so that it includes the takeovers that other coordinators commit.
 func (t *takeoverTimer) measureTakeovers(ctx context.Context, store *configstore.Store) {
-	previous := store.Snapshot()
+	previous, rangeCounts := store.Snapshot(), cluster.RangeCounts{}
+	rangeCounts.ApplyChanges(nil, previous)
 	store.Follow(ctx, func(state *cluster.State) {
 		hasSameRevision := func(a, b *cluster.Journal) bool { return a.Revision == b.Revision }
 		// Each transfer rewrites a journal.
-		hasNoTransfer := maps.EqualFunc(previous.Journals, state.Journals, hasSameRevision)
-		if !hasNoTransfer && len(state.ListOpenJournals()) < len(state.Journals) {
-			t.observeChange(previous, state)
-			task.System.Sleep(ctx, takeoverSampleDelay)
+		if !maps.EqualFunc(previous.Journals, state.Journals, hasSameRevision) {
+			formerOwners := findSealedOwners(state, rangeCounts)
+			rangeCounts.ApplyChanges(previous, state)
+			if len(state.ListOpenJournals()) < len(state.Journals) {
+				t.observeChange(previous, state, formerOwners, findSealedOwners(state, rangeCounts))
+				task.System.Sleep(ctx, takeoverSampleDelay)
+			}
+			previous = state
 		}
-		previous = state
 	})
 }
 
-func (t *takeoverTimer) observeChange(previous, state *cluster.State) {
+// observeChange takes the owners that are not open in state, before and after the change.
+func (t *takeoverTimer) observeChange(previous, state *cluster.State, formerOwners, owners map[cluster.JournalID]bool) {
 	now := time.Now()
-	formerOwners, owners := findSealedOwners(state, previous.Ranges), findSealedOwners(state, state.Ranges)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := range formerOwners {
@@ -74,11 +78,11 @@ func (t *takeoverTimer) observeChange(previous, state *cluster.State) {
 }
 
 // findSealedOwners returns the owners of ranges whose journals are not open in state.
-func findSealedOwners(state *cluster.State, ranges []*cluster.Range) map[cluster.JournalID]bool {
+func findSealedOwners(state *cluster.State, rangeCounts cluster.RangeCounts) map[cluster.JournalID]bool {
 	owners := map[cluster.JournalID]bool{}
-	for _, r := range ranges {
-		if r.Owner != 0 && !state.IsOpen(r.Owner) {
-			owners[r.Owner] = true
+	for id := range rangeCounts {
+		if !state.IsOpen(id) {
+			owners[id] = true
 		}
 	}
 	return owners
