@@ -12,6 +12,10 @@ import (
 var (
 	durationWordPattern  = regexp.MustCompile(`(?i)duration|elapsed|delay|latency|drift|since start|^interval$|(?:^|\PL)(?:up|run)[ _]?time`)
 	timeOfDayWordPattern = regexp.MustCompile(`(?i)clock|start|begin|of.?day`)
+	meridiemPattern      = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
+	meridiemNamePattern  = regexp.MustCompile(`(?i)^(?:|[ap]m|tt|.*(?:a\.?m\PL*p\.?m|meridi[ae]).*)$`)
+	// twelveHourPattern matches a date that ends with a time of day to which AM or PM can apply.
+	twelveHourPattern = regexp.MustCompile(`[ T](?:0?[1-9]|1[0-2]):[\d:.,]+$`)
 )
 
 // selectClockColumn finds the time of day of a date: in the next column, or else in the first that has one.
@@ -52,4 +56,29 @@ func (p *timeParser) selectClockColumn(header, first row) error {
 func isTimeOfDayName(name string) bool {
 	location, err := parseZone(name)
 	return location != nil || err != nil || timeNamePattern.MatchString(name) || timeOfDayWordPattern.MatchString(name)
+}
+
+// selectMeridiemColumn finds the column that has AM or PM for times without those: the nearest one after the time of day, or else before it.
+// With a name such as "Shift", it can also describe times of a 24-hour clock.
+func (p *timeParser) selectMeridiemColumn(sample sample, first row, options Options) error {
+	isTwelveHourTime := func(row row) bool { return twelveHourPattern.MatchString(p.joinDateCells(row)) }
+	for offset := range first.cells {
+		index := (max(p.index, p.clockIndex) + offset) % len(first.cells)
+		if !meridiemPattern.MatchString(sample.findFirstCell(index)) || slices.ContainsFunc(sample.data, func(row row) bool {
+			return textformat.IsDate(row.cell(p.index)) && !isMissing(row.cell(index)) && !meridiemPattern.MatchString(row.cell(index))
+		}) {
+			continue
+		}
+		name := cleanName(sample.header.cell(index))
+		if meridiemNamePattern.MatchString(name) {
+			p.meridiemIndex = index
+			return nil
+		}
+		hasOtherTime := slices.ContainsFunc(sample.data, func(row row) bool { return textformat.IsDate(row.cell(p.index)) && !isTwelveHourTime(row) })
+		if !hasOtherTime && !slices.Contains(options.Exclude, name) && !slices.Contains(options.KeyColumns, name) {
+			return fmt.Errorf("line %d: column %q has only AM and PM; name it AM/PM if those belong to the times, and otherwise pass it to --exclude or --key-column",
+				first.line, name)
+		}
+	}
+	return nil
 }

@@ -111,10 +111,6 @@ func (p *timeParser) detectScale(name string, first row, options Options) error 
 				first.line, cell, name)
 		}
 		seconds := approximateSeconds(cell, p.unit)
-		if p.unit != 0 && strings.Contains(strings.ToLower(name), "gps") && !importer.IsFuture(time.Unix(int64(seconds)+gpsEpochSeconds, 0)) {
-			return fmt.Errorf("line %d: %q in column %q can count from 1970 or from 1980; pass --time-origin with 1970-01-01, "+
-				"or with 1980-01-05T23:59:42Z for GPS time with 18 leap seconds", first.line, cell, name)
-		}
 		if instant := time.Unix(int64(seconds), 0).UTC(); importer.IsFuture(instant) && isPlausible(seconds-unixEpochSeconds1904) {
 			return fmt.Errorf("line %d: as a Unix time, %q is in the future, on %s; pass --time-origin with 1904-01-01 "+
 				"(LabVIEW), 1900-01-01 (NTP) or 1970-01-01", first.line, cell, instant.Format(time.DateOnly))
@@ -123,6 +119,11 @@ func (p *timeParser) detectScale(name string, first row, options Options) error 
 	if p.unit == 0 {
 		return fmt.Errorf("line %d: the unit or the origin of the time %q is unknown; pass --time-unit, and --time-origin "+
 			"unless it is 1970-01-01 (spreadsheet serial dates: --time-unit d --time-origin 1899-12-30)", first.line, cell)
+	}
+	if seconds := approximateSeconds(cell, p.unit); options.TimeOrigin == nil && strings.Contains(strings.ToLower(name), "gps") &&
+		!importer.IsFuture(time.Unix(int64(seconds)+gpsEpochSeconds, 0)) {
+		return fmt.Errorf("line %d: %q in column %q can count from 1970 or from 1980; pass --time-origin with 1970-01-01, "+
+			"or with 1980-01-05T23:59:42Z for GPS time with 18 leap seconds", first.line, cell, name)
 	}
 	p.isTicks = p.unit == Tick && options.TimeOrigin == nil
 	if options.TimeUnit == 0 && p.origin <= 0 {

@@ -27,6 +27,8 @@ type timeParser struct {
 	clockIndex int    // The column with the time of day that completes a date, or -1.
 	zoneIndex  int    // The column with the time zone of each row, or -1.
 	zoneCell   string // The cell of that column that gave dates.Location.
+	// meridiemIndex is the column with AM or PM for the time of day, or -1.
+	meridiemIndex int
 	// usesFileZone is set if neither an option nor the times themselves state the zone.
 	usesFileZone bool
 
@@ -41,7 +43,7 @@ type timeParser struct {
 
 // newTimeParser detects the form of the times in column index of the sample.
 func newTimeParser(sample sample, index int, options Options) (timeParser, error) {
-	parser := timeParser{index: index, clockIndex: -1, zoneIndex: -1}
+	parser := timeParser{index: index, clockIndex: -1, zoneIndex: -1, meridiemIndex: -1}
 	first := sample.findFirstRow(index)
 	var err error
 	switch isDate := textformat.IsDate(first.cell(index)); {
@@ -68,6 +70,9 @@ func (p *timeParser) detectDateForm(sample sample, first row, options Options) e
 	}
 	if p.clockIndex >= 0 && minutesOnlyPattern.MatchString(first.cell(p.clockIndex)) {
 		return describeMissingDate(first.line, first.cell(p.clockIndex))
+	}
+	if err := p.selectMeridiemColumn(sample, first, options); err != nil {
+		return err
 	}
 	if err := p.detectDateOrder(sample.data, first); err != nil {
 		return err
@@ -109,7 +114,7 @@ func (p *timeParser) detectDateOrder(rows []row, first row) error {
 // usesColumn reports whether the column at index is a part of the time.
 func (p *timeParser) usesColumn(index int) bool {
 	isSubsecond := p.subsecond != nil && index == p.subsecond.index
-	return index == p.index || index == p.clockIndex || index == p.zoneIndex || isSubsecond
+	return index == p.index || index == p.clockIndex || index == p.zoneIndex || index == p.meridiemIndex || isSubsecond
 }
 
 func (p *timeParser) parse(row row) (timestamp int64, err error) {
@@ -128,7 +133,15 @@ func (p *timeParser) parse(row row) (timestamp int64, err error) {
 		}
 		return p.dates.LocalizeTimestamp(timestamp + int64(fraction))
 	}
-	return p.dates.ParseWithFraction(p.joinDateCells(row), fraction)
+	text := p.joinDateCells(row)
+	if p.meridiemIndex >= 0 && twelveHourPattern.MatchString(text) {
+		cell := row.cell(p.meridiemIndex)
+		if !meridiemPattern.MatchString(cell) {
+			return 0, fmt.Errorf("the time %.64q has %.64q in column %d, expected AM or PM", text, cell, p.meridiemIndex+1)
+		}
+		text += " " + strings.ToUpper(cell[:1]) + "M"
+	}
+	return p.dates.ParseWithFraction(text, fraction)
 }
 
 func (p *timeParser) joinDateCells(row row) string {

@@ -41,6 +41,7 @@ func TestZoneAppliesToNumericTimesOrIsRefused(t *testing.T) {
 func TestStatedFormOfTimesIsAppliedOrRefused(t *testing.T) {
 	checkError(t, "Time (us),a|1706702400,1", Options{}, "not a Unix time in the unit")
 	checkError(t, "GPS Time,a|1390737618,1", Options{}, "from 1970 or from 1980")
+	checkError(t, "GPS Time,a|1390737618,1", Options{TimeUnit: time.Second}, "from 1970 or from 1980")
 	checkError(t, "t,a|@0,1", Options{TimeUnit: time.Second}, "do not apply")
 	checkError(t, "t,a|1706702400,1", Options{DateOrder: textformat.DayFirst}, "does not apply")
 	checkPoints(t, "t,a|02.01.2024 12:00,1", Options{DateOrder: textformat.MonthFirst}, "a 8.64e+07:1")
@@ -171,4 +172,23 @@ func TestOtherOffsetsAndDurationsGiveNoTimes(t *testing.T) {
 		checkPoints(t, "Date,"+name+",Time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, "a 0:1")
 	}
 	checkPoints(t, "Time zone offset,-5|t,a|2024-01-31 07:00,1", Options{}, "a 0:1")
+}
+
+func TestColumnOfAMAndPMIsAppliedOrRefused(t *testing.T) {
+	for _, text := range []string{
+		"Date,Time,AM/PM,a|2024-01-31,11:00:00,AM,1|2024-01-31,12:00:00,PM,2|2024-01-31,1:00:00,PM,3",
+		"t,,a|2024-01-31 11:00,am,1|2024-01-31 12:00,pm,2|2024-01-31 01:00,pm,3",
+		"t,a,Meridiem|2024-01-31 11:00:00,1,a.m.|2024-01-31 12:00:00,2,p.m.|2024-01-31 01:00:00.0,3,p.m.",
+		"t,AM_PM,a|2024-01-31 11:00:00,AM,1|2024-01-31 12:00:00,PM,2|2024-01-31 13:00:00,PM,3",
+		"t,AM/PM,a|2024-01-31 11:00:00 AM,AM,1|2024-01-31 12:00:00 PM,PM,2|2024-01-31 01:00:00 PM,PM,3",
+	} {
+		checkPoints(t, text, Options{IsWide: true}, "a -3.6e+06:1 0:2 3.6e+06:3")
+	}
+	checkPoints(t, "t,PM,a|2024-01-31 01:00:00,PM,1", Options{}, "a 3.6e+06:1")
+	checkError(t, "t,AM/PM,a|2024-01-31 01:00:00,PM,1|2024-01-31 02:00:00,,2", Options{}, "line 3")
+	const shifts = "t,Shift,a|2024-01-31 11:00:00,PM,1"
+	checkError(t, shifts, Options{}, `column "Shift" has only AM and PM`)
+	checkPoints(t, shifts, Options{Exclude: []string{"Shift"}}, "a -3.6e+06:1")
+	checkPoints(t, shifts, Options{KeyColumns: []string{"Shift"}}, "PM/a -3.6e+06:1")
+	checkPoints(t, "t,Shift,a|2024-01-31T11:00:00Z,PM,1", Options{}, "a -3.6e+06:1")
 }
