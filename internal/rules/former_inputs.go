@@ -275,7 +275,10 @@ func (r *derivedRunner) listUnexplainedTimes(ctx context.Context, part *job, id 
 // emptyOrphans deletes the points of each former output of a rule that has lost its instance because an input was deleted, or is such an output.
 // An input that is merely missing is no reason, because the token can hide it.
 func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoint) error {
-	orphans := maps.Clone(saved.Streams)
+	orphans, isUncertain := maps.Clone(saved.Streams), map[series.StreamID]bool{}
+	if saved.Streams == nil {
+		orphans, isUncertain = r.recoverRecords(ctx)
+	}
 	for _, planned := range r.instances {
 		delete(orphans, planned.output.ID)
 	}
@@ -299,6 +302,12 @@ func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoin
 				continue
 			}
 			output := histories[id].stream
+			if isUncertain[id] {
+				r.logger.Error("a derived stream keeps its points although an input was deleted, because only the lost state directory has shown "+
+					"whether its rule still applies to it; delete them if they no longer apply", "stream", output.Name)
+				delete(orphans, id)
+				continue
+			}
 			start, err := r.raiseKeptBefore(ctx, output, histories.findExpiredEnd(record.InputIDs, maxTolerance))
 			if err == nil {
 				start, err = r.skipKeptWindow(ctx, id, start)
@@ -320,6 +329,27 @@ func (r *derivedRunner) emptyOrphans(ctx context.Context, saved derivedCheckpoin
 		}
 	}
 	return nil
+}
+
+// recoverRecords returns the inputs that the tags of the outputs of the rules name, for a state without a checkpoint. isUncertain has the outputs
+// of for_each, whose selection can have ended before the deletion of an input. It only logs a failure, which must not stop the other derived streams.
+func (r *derivedRunner) recoverRecords(ctx context.Context) (records map[series.StreamID]derivedRecord, isUncertain map[series.StreamID]bool) {
+	records, isUncertain = map[series.StreamID]derivedRecord{}, map[series.StreamID]bool{}
+	if !slices.ContainsFunc(r.rules, func(rule Rule) bool { return !rule.isAlarm() }) {
+		return records, isUncertain
+	}
+	outputs, _, err := r.connection.FindStreams(ctx, NewDerivedStreamFilter(), 0)
+	if err != nil {
+		r.reportFailure(ctx, "cannot list the derived streams, so those whose input was deleted before this start keep their points", err)
+	}
+	for _, output := range outputs {
+		inputIDs, isKnown := findFormerInputs(&output, derivedRecord{})
+		index := slices.IndexFunc(r.rules, func(rule Rule) bool { return rule.Name == output.Tags[selection.RuleTag] && !rule.isAlarm() })
+		if isKnown && index >= 0 && (r.rules[index].ForEach != nil || r.connection.ResolveName(r.rules[index].Store).ID == output.ID) {
+			records[output.ID], isUncertain[output.ID] = derivedRecord{InputIDs: inputIDs}, r.rules[index].ForEach != nil
+		}
+	}
+	return records, isUncertain
 }
 
 // deletePoints only logs a refusal, which must not stop the other derived streams.

@@ -53,6 +53,7 @@ func TestOutputs(t *testing.T) {
 	t.Run("expiry", f.testExpiredInputs)
 	t.Run("former", f.testFormerInputs)
 	t.Run("undone", f.testUndoneDeletionOfAnInput)
+	t.Run("stateless", f.testDeletedInputWithoutAState)
 	t.Run("kept", f.testKeptWindows)
 	t.Run("refusals", f.testRefusedRules)
 	t.Run("live", f.testLive)
