@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // restartNodes opens a second journal for the nodes of the journals 1 to nodeCount, and returns it by the first.
@@ -32,31 +34,47 @@ func planAfterSeals(state *cluster.State, sealed ...cluster.JournalID) []cluster
 	return Planner{}.Reassign(state.ProjectSeals(seals), 0)
 }
 
-func TestConcurrentPlansAfterARestartGiveEachNodeItsFormerRanges(t *testing.T) {
-	const nodeCount, rangesPerNode = 256, 256
-	state, random := makeState(nodeCount, rangesPerNode), rand.New(rand.NewPCG(1, 1))
-	remaining := slices.Sorted(maps.Keys(restartNodes(state, nodeCount)))
-	for _, id := range remaining {
-		state.Journals[id].State = cluster.Sealing
+// commitConcurrentPlans seals the journals 1 to failedCount. In each round, the coordinators
+// plan on one state, each with the given number of random seals. The first transfer of a range commits.
+func commitConcurrentPlans(state *cluster.State, failedCount int, rounds ...[]int) (committed []cluster.Step) {
+	state, random := state.Clone(), rand.New(rand.NewPCG(1, 1))
+	var failed []cluster.JournalID
+	for id := range cluster.JournalID(failedCount) {
+		state.Journals[id+1].State, failed = cluster.Sealing, append(failed, id+1)
 	}
-	initial := state.Clone()
-	var committed []cluster.Step
-	// In each round, the coordinators plan on one state, each with the seals that it has finished. These counts are from a real start.
-	for _, sealCounts := range [][]int{{57, 45, 10, 3}, {146, 127, 204, 144}, {nodeCount}} {
+	for _, sealCounts := range rounds {
 		base := state.Clone()
 		for _, sealCount := range sealCounts {
-			random.Shuffle(len(remaining), func(a, b int) { remaining[a], remaining[b] = remaining[b], remaining[a] })
-			for _, step := range planAfterSeals(base, remaining[:sealCount]...) {
+			random.Shuffle(len(failed), func(a, b int) { failed[a], failed[b] = failed[b], failed[a] })
+			for _, step := range planAfterSeals(base, failed[:sealCount]...) {
 				if state.Ranges[step.Range.Index].Epoch < step.Range.Epoch {
 					state.Ranges[step.Range.Index], committed = step.Range, append(committed, step)
 				}
 			}
 		}
 	}
+	return committed
+}
+
+func TestKnownIssueConcurrentPlansOverloadSomeSurvivors(t *testing.T) {
+	const nodeCount, rangesPerNode = 256, 256
+	committed := commitConcurrentPlans(makeState(nodeCount, rangesPerNode), nodeCount/2, []int{49, 33, 49, 102, nodeCount / 2})
+	var err error
+	if largest := slices.Max(slices.Collect(maps.Values(countTargets(committed)))); largest > rangesPerNode*3/2 {
+		err = fmt.Errorf("a survivor receives %d ranges, expected about %d", largest, rangesPerNode)
+	}
+	expectedfailure.RequireFailure(t, err, "a survivor receives")
+}
+
+func TestConcurrentPlansAfterARestartGiveEachNodeItsFormerRanges(t *testing.T) {
+	const nodeCount, rangesPerNode = 256, 256
+	state := makeState(nodeCount, rangesPerNode)
+	restartNodes(state, nodeCount)
+	committed := commitConcurrentPlans(state, nodeCount, []int{57, 45, 10, 3}, []int{146, 127, 204, 144}, []int{nodeCount})
 	rangeCounts := slices.Collect(maps.Values(countTargets(committed)))
 	expected := map[string]int{"ranges": len(state.Ranges), "owners": nodeCount, "largest share": rangesPerNode, "pairs": nodeCount}
 	require.Equal(t, expected, map[string]int{
-		"ranges": len(committed), "owners": len(rangeCounts), "largest share": slices.Max(rangeCounts), "pairs": countOwnerPairs(initial, committed),
+		"ranges": len(committed), "owners": len(rangeCounts), "largest share": slices.Max(rangeCounts), "pairs": countOwnerPairs(state, committed),
 	})
 }
 
