@@ -49,28 +49,22 @@ func hashEntry(entry *mvccpb.KeyValue) uint64 {
 	return digest.Sum64()
 }
 
-// checksumWriter remembers the last listing, so that damage which the running member reads back enters no checksum.
-type checksumWriter struct {
-	revision int64
-	hashes   map[uint64]bool
-}
-
 // maintainChecksum stores the checksum of each new revision that it observes, until server stops. It stops a server whose
 // database is damaged. The last checksum then keeps the member from resuming, so it copies the database of the others.
-func maintainChecksum(server *etcdserver.EtcdServer, dataDirectory string) {
-	var writer checksumWriter
+func maintainChecksum(server *etcdserver.EtcdServer, dataDirectory string, verifier *entryVerifier) {
+	verifier.startRecordingWrites(server)
 	for storedRevision, storedAt := int64(0), time.Now(); ; {
 		if revision := server.KV().Rev(); revision != storedRevision || time.Since(storedAt) >= idleVerificationInterval {
-			if err := writer.storeChecksum(server, dataDirectory); errors.Is(err, errAlteredEntry) {
-				slog.Error("stopping the etcd member, because its disk is damaged", "error", err)
-				go stopWithoutPeers(server) // It waits for this function.
-				return
-			} else if err != nil {
+			if err := storeChecksum(server, dataDirectory, verifier); err != nil && !errors.Is(err, errAlteredEntry) {
 				slog.Warn("cannot store the checksum of the etcd database", "error", err)
 			}
 			storedRevision, storedAt = revision, time.Now()
 		}
 		select {
+		case err := <-verifier.mismatches:
+			slog.Error("stopping the etcd member, because its disk is damaged", "error", err)
+			go stopWithoutPeers(server) // It waits for this function.
+			return
 		case <-server.StoppingNotify():
 			return
 		case <-time.After(checksumInterval):
@@ -79,21 +73,20 @@ func maintainChecksum(server *etcdserver.EtcdServer, dataDirectory string) {
 }
 
 // storeChecksum does not sync the file. An outdated or missing checksum is never taken for damage.
-func (w *checksumWriter) storeChecksum(server *etcdserver.EtcdServer, dataDirectory string) error {
-	appliedIndex := server.AppliedIndex()
+// Damage that verifier notices enters no checksum.
+func storeChecksum(server *etcdserver.EtcdServer, dataDirectory string, verifier *entryVerifier) error {
+	appliedIndex, compactedRevision := server.AppliedIndex(), server.KV().FirstRev()
 	listing, err := server.KV().Range(context.Background(), []byte{0}, []byte{}, mvcc.RangeOptions{})
 	if err != nil {
 		return err
 	}
-	checksum, hashes := contentChecksum{Revision: listing.Rev, AppliedIndex: appliedIndex}, make(map[uint64]bool, len(listing.KVs))
-	for _, entry := range listing.KVs {
-		hash := hashEntry(entry)
-		if entry.ModRevision > listing.Rev || (entry.ModRevision <= w.revision && !w.hashes[hash]) {
-			return fmt.Errorf("key %q of revision %d: %w", entry.Key, entry.ModRevision, errAlteredEntry)
-		}
-		checksum.Sum, hashes[hash] = checksum.Sum+hash, true
+	if err := verifier.recordListing(listing.KVs, listing.Rev, compactedRevision); err != nil {
+		return err
 	}
-	w.revision, w.hashes = listing.Rev, hashes
+	checksum := contentChecksum{Revision: listing.Rev, AppliedIndex: appliedIndex}
+	for _, entry := range listing.KVs {
+		checksum.Sum += hashEntry(entry)
+	}
 	content, err := binary.Append(nil, binary.LittleEndian, checksum)
 	if err != nil {
 		return err

@@ -109,6 +109,9 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	if err != nil {
 		return nil, err
 	}
+	verifier := newEntryVerifier()
+	settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions,
+		grpc.ChainUnaryInterceptor(verifier.verifyCall), grpc.ChainStreamInterceptor(verifier.verifyStream))
 	meter := cmp.Or(config.diskMeter, newDiskMeter())
 	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig(), identity: policy.Identity, stopPeerServer: func() {}}
 	monitor := &leaderMonitor{
@@ -170,7 +173,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		})
 	})
 	// etcd closes its database only after an attached function has returned.
-	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory) })
+	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory, verifier) })
 	go monitor.run(ctx, config.OnLeaderChange)
 	go monitor.avoidSlowLeadership(ctx)
 	if config.OnStart != nil {

@@ -8,7 +8,7 @@
 An idle member lists its keys every 30 s.
 
 **Still open.** The member serves the value until that check. A value that is altered before its first listing, within 2 s of its write or in the copy of a join, is not noticed.
-Closing both needs a checksum in each value, which changes every record and every comparison of values, and which release 0.5.0 could not read. That was not built.
+Closing both needs a checksum in each value, which changes every record and every comparison of values, and which release 0.5.0 could not read. That was not built. A [later fix](member-serves-altered-value-until-its-check.md) needs none, and leaves only the copy.
 
 **Cost.** One hash for each key in memory.
 
