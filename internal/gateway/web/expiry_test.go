@@ -34,4 +34,12 @@ func TestPlotShowsExpiredPeriod(t *testing.T) {
 			page.waitForText("body", "231.5")
 		})
 	}
+	t.Run("QuantityWithConflicts", func(t *testing.T) {
+		require.NoError(t, connection.SetRetentionRule(t.Context(), series.RetentionRule{Prefix: "b/"}))
+		for index := range int64(2) {
+			clustertest.WriteRun(t, connection, series.MakeRunID(index+1, 0), "b/V", []int64{firstTime}, []float64{float64(index)})
+		}
+		page := openTab(t, cluster.Processes(localcluster.RoleNode)[0].HTTPURL+`/#explorer?quantity="a/V"-"b/V"&start=2020-09-13T12:26:39Z&end=2020-09-13T12:26:41Z`)
+		page.waitForText("#plot-warning", "conflicting values.* have expired")
+	})
 }

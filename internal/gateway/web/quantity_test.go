@@ -39,3 +39,18 @@ func TestQuantityIsPlottedLinkedAndExported(t *testing.T) {
 	linked.waitForText("#resolution", "single points$")
 	linked.waitForCSVExport(`(?s)^time,drift\n.*Z,360\n`) // Unwrapping starts again in each view.
 }
+
+func TestPlotOfAQuantityHasItsWarnings(t *testing.T) {
+	findChromium(t)
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+	connection := connectClient(t, cluster.URL(), client.Options{})
+	times, values := []int64{firstTime, firstTime + 1e8, firstTime + 2e8}, []float64{100, 0, 100}
+	for name, pointCount := range map[string]int{"pmu/V": 3, "pmu/status": 1, "dense/V": 3, "sparse/V": 1} {
+		writePoints(t, connection, series.Named(name), times[:pointCount], values[:pointCount])
+	}
+	page := openTab(t, cluster.Processes(localcluster.RoleNode)[0].HTTPURL+
+		`/#explorer?stream=pmu/V&quantity=3*"pmu/V"&quantity="dense/V"-"sparse/V"&start=2020-09-13T12:26:39Z&end=2020-09-13T12:26:41Z`)
+	page.waitForText("#plot-warning", `^The result may include flagged samples: [^.]*\. [^.]* omits 2 times at which only some of its streams have a point\.$`)
+	openTab(t, cluster.Processes(localcluster.RoleNode)[0].HTTPURL+`/#explorer?quantity=3*"pmu/V"&start=2020-09-13T12:26:39Z&end=2020-09-13T12:26:41Z`).
+		waitForText("#plot-warning", "pmu/status has no status words for at least 2")
+}

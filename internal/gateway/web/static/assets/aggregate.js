@@ -74,7 +74,10 @@ async function fetchAlignedWindows(source, interval, width) {
   ]);
   const { windows, warnings } = others ?? await fetchWindows(source, { start: rest.start, end: roundDown(rest.end, width) }, width);
   const expiryWarnings = first && others ? [] : ["The plot omits a partial window at its edge, because the points of that have expired."];
-  return { windows: [...first?.windows ?? [], ...windows], width, warnings: [...warnings.length ? warnings : first?.warnings ?? [], ...expiryWarnings] };
+  /** @param {string} message */
+  const removeCounts = (message) => message.replace(/(?<= |^)\d+(?= )/g, "");
+  const edgeWarnings = (first?.warnings ?? []).filter((message) => !warnings.map(removeCounts).includes(removeCounts(message)));
+  return { windows: [...first?.windows ?? [], ...windows], width, warnings: [...warnings, ...edgeWarnings, ...expiryWarnings] };
 }
 
 /**

@@ -43,9 +43,6 @@ export function encodeParameters(parameters) {
   return new URLSearchParams(Object.entries(parameters).flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)])));
 }
 
-/** @param {Response} response */
-const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
-
 /**
  * Returns the messages of the warning headers, and a sentence about those that did not fit.
  * @param {Response} response
@@ -53,13 +50,11 @@ const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
 function listWarnings(response) {
   /** @type {(escape: string, code: string) => string} */
   const unescape = (escape, code) => (code.length > 1 ? String.fromCodePoint(parseInt(code.slice(1), 16)) : escape.slice(1));
-  const messages = Array.from(getWarning(response).matchAll(/"((?:[^"\\]|\\.)*)"/g), ([, text]) => text.replace(/\\(u\w{4}|U\w{8}|x\w{2}|.)/g, unescape));
+  const header = response.headers.get("Phasordb-Warning") ?? "";
+  const messages = Array.from(header.matchAll(/"((?:[^"\\]|\\.)*)"/g), ([, text]) => text.replace(/\\(u\w{4}|U\w{8}|x\w{2}|.)/g, unescape));
   const omittedCount = Number(response.headers.get("Phasordb-Warning-Count")) - messages.length;
   return [...messages.map(adaptMessage), ...(omittedCount > 0 ? [`and ${omittedCount} more warnings`] : [])];
 }
-
-/** @param {string} warning The result of getWarning. */
-export const warnsOfConflicts = (warning) => warning.startsWith('"conflicting values');
 
 /** @returns {never} */
 function throwNoReply() {
@@ -113,7 +108,7 @@ export const fetchWarnings = (path, parameters, signal) => runQuery(async () => 
 
 /**
  * Returns a reply in which times and widths are strings, which JSON.parse does not round.
- * Its member warning has the warning headers, and warningMessages their sentences.
+ * Its member warningMessages has the sentences of the warning headers.
  * @param {string} path
  * @param {Parameters} parameters
  * @param {AbortSignal} [signal]
@@ -127,5 +122,5 @@ export async function fetchJson(path, parameters, signal) {
   signal?.throwIfAborted();
   // The pattern cannot match inside a string, where every quote is escaped.
   const quoted = text.replace(/("(?:time|width|start|end|first|last)":)(-?\d+)/g, '$1"$2"').replace(/"times":\[[^\]]*\]/g, (member) => member.replace(/-?\d+/g, '"$&"'));
-  return { ...JSON.parse(quoted), warning: getWarning(response), warningMessages: listWarnings(response) };
+  return { ...JSON.parse(quoted), warningMessages: listWarnings(response) };
 }

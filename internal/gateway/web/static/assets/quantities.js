@@ -2,12 +2,13 @@
 
 /** @import {Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
-import { fetchJson, warnsOfConflicts } from "./api.js";
+import { fetchJson } from "./api.js";
 import { getSpan } from "./time.js";
 import { createPointTrace, createWindowTrace, summarizeTrace } from "./trace.js";
 
 // Devices round the time of the same frame differently.
 const TOLERANCE = "1ms";
+export const BAD_STATUS_PATTERN = /^omitted the (\d+) /;
 
 /**
  * @param {string} expression
@@ -61,8 +62,9 @@ export async function fetchQuantityTrace(quantity, view, { maxWindows, maxPoints
   const width = getSpan(view) / BigInt(maxWindows) + 1n;
   const windows = await fetchJson("windows", { ...parameters, width }, signal);
   const trace = createWindowTrace({ ...windows, width }, view);
-  const omittedCount = [...windows.warning.matchAll(/"omitted the (\d+) /g)].reduce((sum, match) => sum + Number(match[1]), 0);
-  const hasConflicts = warnsOfConflicts(windows.warning);
-  if (summarizeTrace(trace, view).count > maxPoints) return { ...trace, omittedCount, hasConflicts };
-  return { ...createPointTrace(await fetchJson("raw", parameters, signal), view), omittedCount, hasConflicts };
+  /** @type {string[]} */
+  const warnings = windows.warningMessages;
+  const omittedCount = warnings.reduce((sum, message) => sum + Number(BAD_STATUS_PATTERN.exec(message)?.[1] ?? 0), 0);
+  if (summarizeTrace(trace, view).count > maxPoints) return { ...trace, omittedCount, warnings };
+  return { ...createPointTrace(await fetchJson("raw", parameters, signal), view), omittedCount, warnings };
 }

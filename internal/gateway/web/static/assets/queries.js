@@ -3,9 +3,9 @@
 /** @import {Parameters, Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
 /** @import {PointsReply, Trace, WindowsReply} from "./trace.js" */
-import { fetchJson, warnsOfConflicts } from "./api.js";
+import { fetchJson } from "./api.js";
 import { markGaps } from "./gaps.js";
-import { fetchQuantityTrace, isQuantity } from "./quantities.js";
+import { BAD_STATUS_PATTERN, fetchQuantityTrace, isQuantity } from "./quantities.js";
 import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
 import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
 
@@ -13,8 +13,10 @@ import { countStoredPoints, createPointTrace, createWindowTrace, parseWindows, r
 const MARGIN = 0.25;
 const MAX_POINTS_PER_WINDOW = 2;
 export const EXPIRY_PATTERN = /(points have|data has|points of stream .* have) expired/;
-const EXPIRY_MESSAGE = "Points in or beside this view have expired. The plots show their statistics where a retention rule keeps those.";
+const EXPIRY_MESSAGE = "Points in or beside this view have expired. The plots of stored streams show their statistics where a retention rule keeps those.";
 const CONFLICT_MESSAGE = "Some times in or beside this view have conflicting values. The plots show the preferred ones, and “phasordb query conflicts” lists the others.";
+const MEAN_OMITTED_PATTERN = /^\d+ windows of .* have a mean of NaN/;
+const FURTHER_WARNINGS_PATTERN = /^and \d+ more warnings$/;
 
 /** @param {Stream[]} streams */
 export const listIds = (streams) => streams.map((stream) => stream.id);
@@ -33,7 +35,7 @@ export async function fetchTraces(streams, view, widthPixels, showsFlagged, sign
   const maxWindows = Math.ceil(Math.max(widthPixels, 200) * (1 + 2 * MARGIN));
   const limits = { maxWindows, maxPoints: MAX_POINTS_PER_WINDOW * maxWindows };
   const quantities = streams.filter(isQuantity);
-  const [{ traces, warning }, outcomes] = await Promise.all([
+  const [traces, outcomes] = await Promise.all([
     fetchStoredTraces(listIds(streams.filter((stream) => !isQuantity(stream))), view, limits, showsFlagged, signal),
     Promise.allSettled(quantities.map((quantity) => fetchQuantityTrace(quantity, view, limits, signal))),
   ]);
@@ -47,8 +49,21 @@ export async function fetchTraces(streams, view, widthPixels, showsFlagged, sign
     const trace = traces.get(stream.id);
     return trace && markGaps(stream, trace, signal);
   }));
-  const hasConflicts = [...traces.values()].some((trace) => trace.hasConflicts);
-  return { traces, warning: hasConflicts ? `${CONFLICT_MESSAGE} ${warning}` : warning, failures };
+  return { traces, warning: describeWarnings([...traces.values()].flatMap(({ warnings = [] }) => warnings)), failures };
+}
+
+/**
+ * Returns a sentence for each distinct message, except for the omitted samples and means, which the traces show.
+ * @param {string[]} messages
+ */
+function describeWarnings(messages) {
+  const sentences = messages.flatMap((message) => {
+    if (message.startsWith("conflicting values")) return CONFLICT_MESSAGE;
+    if (EXPIRY_PATTERN.test(message)) return EXPIRY_MESSAGE;
+    if ([BAD_STATUS_PATTERN, MEAN_OMITTED_PATTERN, FURTHER_WARNINGS_PATTERN].some((pattern) => pattern.test(message))) return [];
+    return `${message.replace(/^the /, "The ")}.`;
+  });
+  return [...new Set(sentences)].sort((a, b) => Number(b === CONFLICT_MESSAGE) - Number(a === CONFLICT_MESSAGE)).join(" ");
 }
 
 /**
@@ -61,7 +76,7 @@ export async function fetchTraces(streams, view, widthPixels, showsFlagged, sign
 async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlagged, signal) {
   const interval = selectFraction(view, -MARGIN, 1 + MARGIN);
   const flagParameters = createFlagParameters(showsFlagged);
-  /** @type {{streams: WindowsReply[], warning: string, warningMessages?: string[]}} */
+  /** @type {{streams: WindowsReply[], warningMessages: string[]}} */
   const windows = await fetchBatch("windows", ids, { ...interval, ...flagParameters, max_windows: maxWindows }, signal);
   /** @type {Map<string, Trace>} */
   const traces = new Map();
@@ -77,7 +92,7 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
   });
 
   const sparseIds = ids.filter((id) => !traces.has(id));
-  /** @type {[{streams: PointsReply[], warning: string}, {streams: PointsReply[]}, void, void]} */
+  /** @type {[{streams: PointsReply[], warningMessages: string[]}, {streams: PointsReply[]}, void, void]} */
   const [points, goodPoints] = await Promise.all([
     fetchBatch("raw", sparseIds, interval, signal),
     fetchBatch("raw", flaggedIds, { ...interval, exclude_status: "bad" }, signal),
@@ -86,17 +101,13 @@ async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, showsFlag
   ]);
   const goodTimes = new Map(flaggedIds.map((id, index) => [id, new Set(goodPoints.streams[index].times)]));
   sparseIds.forEach((id, index) => traces.set(id, { ...createPointTrace(points.streams[index], view, goodTimes.get(id), showsFlagged), showsFlagged }));
-  const hasExpiredPoints = EXPIRY_PATTERN.test(points.warning);
+  const expiryWarnings = points.warningMessages.filter((message) => EXPIRY_PATTERN.test(message));
   for (const [index, id] of sparseIds.entries()) {
     const summarized = windowTraces.get(id);
-    if (hasExpiredPoints && summarized && countStoredPoints(summarized, interval) > points.streams[index].times.length) traces.set(id, summarized);
+    if (expiryWarnings.length > 0 && summarized && countStoredPoints(summarized, interval) > points.streams[index].times.length) traces.set(id, summarized);
   }
-  for (const trace of traces.values()) trace.hasConflicts = warnsOfConflicts(windows.warning);
-  // The traces show what the other warnings say.
-  const uncertainFlags = (windows.warningMessages ?? []).filter((message) => message.startsWith("the result may include flagged samples"))
-    .map((message) => `T${message.slice(1)}.`);
-  const expiryMessages = hasExpiredPoints || EXPIRY_PATTERN.test(windows.warning) ? [EXPIRY_MESSAGE] : [];
-  return { traces, warning: [...uncertainFlags, ...expiryMessages].join(" ") };
+  for (const trace of traces.values()) trace.warnings = [...windows.warningMessages, ...expiryWarnings];
+  return traces;
 }
 
 /**
@@ -135,10 +146,10 @@ async function splitWindows(traces, bound, flagParameters, signal) {
 
 /**
  * Returns one element of streams for each of ids.
- * @type {(query: "raw" | "windows", ids: string[], parameters: Parameters, signal: AbortSignal) => Promise<{streams: any[], warning: string}>}
+ * @type {(query: "raw" | "windows", ids: string[], parameters: Parameters, signal: AbortSignal) => Promise<{streams: any[], warningMessages: string[]}>}
  */
 async function fetchBatch(query, ids, parameters, signal) {
-  return ids.length === 0 ? { streams: [], warning: "" } : fetchJson(`batch/${query}`, { id: ids, ...parameters }, signal);
+  return ids.length === 0 ? { streams: [], warningMessages: [] } : fetchJson(`batch/${query}`, { id: ids, ...parameters }, signal);
 }
 
 /**

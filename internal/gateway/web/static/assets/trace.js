@@ -17,7 +17,7 @@
  * @property {number} maxDistance Samples whose starts are more nanoseconds apart have a gap between them.
  * @property {string} [lineName] The statistic that the samples have as their mean, if it is another one.
  * @property {number} [omittedCount] The samples that a quantity omits for their status.
- * @property {boolean} [hasConflicts] The query of the trace has covered a time with several values.
+ * @property {string[]} [warnings] Those of the queries of the trace.
  * @property {boolean} [showsFlagged] The statistics include the flagged points.
  * @property {bigint} [minimumTime] The time of the minimum in view, which is loaded after the samples.
  */
