@@ -133,8 +133,21 @@ func (p *planner) selectStreams(ctx context.Context, rule *Rule) (selected []ser
 	return selected, err
 }
 
-// sortInstances refuses a cycle.
+// sortInstances refuses a cycle of fixed streams. Any other is a problem of its instances of for_each, so that one device stops no other.
 func (p *planner) sortInstances() error {
+	for {
+		cyclic, err := p.sortByWriters()
+		if err != nil || len(cyclic) == 0 {
+			return err
+		}
+		for _, omitted := range cyclic {
+			delete(p.writers, omitted.output.ID)
+		}
+	}
+}
+
+// sortByWriters returns the instances of for_each that it has found in cycles, and sets their problem. The order is valid only without any.
+func (p *planner) sortByWriters() (cyclic []*instance, _ error) {
 	var sorted, path []*instance
 	isSorted := map[*instance]bool{}
 	var visit func(*instance) error
@@ -147,7 +160,16 @@ func (p *planner) sortInstances() error {
 			for _, member := range append(path[start:], current) {
 				steps = append(steps, fmt.Sprintf("%q (rule %s)", member.output.Name, member.rule.Name))
 			}
-			return fmt.Errorf("the rules form a cycle: %s", strings.Join(steps, " reads "))
+			problem, formerCount := fmt.Errorf("the rules form a cycle: %s", strings.Join(steps, " reads ")), len(cyclic)
+			for _, member := range path[start:] {
+				if member.rule.ForEach != nil {
+					member.problem, cyclic = problem, append(cyclic, member)
+				}
+			}
+			if len(cyclic) > formerCount {
+				return nil
+			}
+			return problem
 		}
 		path = append(path, current)
 		for _, id := range current.referencedIDs {
@@ -160,11 +182,11 @@ func (p *planner) sortInstances() error {
 	}
 	for _, current := range p.instances {
 		if err := visit(current); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	p.instances = sorted
-	return nil
+	return cyclic, nil
 }
 
 // filterInstances removes the instances for which step fails, and records why. It returns a failure of the cluster.

@@ -167,13 +167,20 @@ func (r *Rule) isRecovery(value float64) bool {
 // expandTemplates returns the name of the output and the expression for one selected stream, and the stream names in that expression.
 func (r *Rule) expandTemplates(selected series.Stream) (output, expression string, names []string) {
 	replacer := strings.NewReplacer(prefixPlaceholder, selection.GetDevicePrefix(selected), streamPlaceholder, selected.Name)
+	expandName := func(template string) string {
+		name := replacer.Replace(template)
+		if baseName, id, hasID := series.CutIDSuffix(name); hasID && template != streamPlaceholder && strings.HasSuffix(template, streamPlaceholder) {
+			return baseName + "_" + id.String() // With its suffix, the name would be that of selected.
+		}
+		return name
+	}
 	expression = literalPattern.ReplaceAllStringFunc(r.Expression, func(literal string) string {
 		name, err := strconv.Unquote(literal)
 		if err != nil {
 			return literal // The compiler reports it.
 		}
-		names = append(names, replacer.Replace(name))
+		names = append(names, expandName(name))
 		return strconv.Quote(names[len(names)-1])
 	})
-	return replacer.Replace(cmp.Or(r.Store, r.AlarmStream)), expression, names
+	return expandName(cmp.Or(r.Store, r.AlarmStream)), expression, names
 }
