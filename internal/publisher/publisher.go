@@ -39,10 +39,14 @@ func New(ctx context.Context, connection *client.Client, outputs []Output, repla
 		if err == nil {
 			served.layout, err = buildLayout(served.output, groups)
 		}
+		outputLogger := logger.With("id_code", served.output.IDCode)
+		if err == nil && replayed != nil {
+			err = logPartialChannels(ctx, connection, groups, *replayed, outputLogger)
+		}
 		if err != nil {
 			return nil, served.output.describeError(index, err)
 		}
-		served.layout.logWarnings(logger.With("id_code", served.output.IDCode))
+		served.layout.logWarnings(outputLogger)
 		p.endpoints = append(p.endpoints, served)
 	}
 	return p, nil

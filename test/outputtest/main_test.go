@@ -32,6 +32,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestOutputs(t *testing.T) {
 	f := startFixture(t, localcluster.Config{NodeCount: 3, Secure: true})
 	t.Run("replay", f.testReplay)
+	t.Run("replayedChange", f.testReplayAcrossAChangedChannel)
 	t.Run("derived", f.testDerivedStreams)
 	t.Run("alarms", f.testAlarms)
 	t.Run("missed", f.testMissedAlarms)

@@ -266,3 +266,20 @@ func (f *fixture) testLive(t *testing.T) {
 	publish.terminate(t)
 	t.Run("declarations", f.testDeclarations)
 }
+
+// A device has changed the definition of a channel after one second, so no frame has a value for both of its streams.
+func (f *fixture) testReplayAcrossAChangedChannel(t *testing.T) {
+	const start = int64(recordedSecond * 1e9)
+	times := []int64{start, start + 1e9, start + 3e9, start + 4e9}
+	f.writePoints(t, newStream("recorded/change/pmu/constant"), times, 1, 1, 1, 1)
+	f.writePoints(t, newStream("recorded/change/pmu/former"), times[:2], 2, 2)
+	f.writePoints(t, newStream("recorded/change/pmu/later"), times[2:], 3, 3)
+	path := writeFile(t, fmt.Sprintf("[[output]]\nid_code = 7\nlisten = %q\nrate = 1\nprefixes = ['recorded/change/']\n", testport.ReserveAddress(t)))
+	for end, expected := range map[int64]string{times[2]: "", times[3] + 1: `"streams":["recorded/change/pmu/former","recorded/change/pmu/later"],` +
+		`"complete_from":"2023-11-14T22:13:23Z","complete_until":"2023-11-14T22:13:21Z"`} {
+		publish := f.startCommand(t, "publish", path, "--dry-run", "--start", fmt.Sprint(start), "--end", fmt.Sprint(end))
+		require.NoError(t, publish.Wait())
+		require.Contains(t, publish.readLog(), expected)
+		require.Equal(t, expected != "", strings.Contains(publish.readLog(), "begin or end within the replay"))
+	}
+}
