@@ -105,8 +105,12 @@ func (r *CaptureReader) openSchema(batch source.Batch) error {
 		return err
 	}
 	r.schema, r.decoder, r.runs = batch.Schema, decoder, make([]importer.Run, len(streams))
+	prefix := importer.TerminatePrefix(r.prefix)
 	for index, stream := range streams {
-		r.runs[index] = importer.Run{Name: strings.TrimPrefix(stream.Name, importer.TerminatePrefix(r.prefix)), Tags: stream.Tags}
+		if name, exists := stream.Tags["status_stream"]; exists {
+			stream.Tags["status_stream"] = strings.TrimPrefix(name, prefix)
+		}
+		r.runs[index] = importer.Run{Name: strings.TrimPrefix(stream.Name, prefix), Tags: stream.Tags}
 	}
 	return nil
 }

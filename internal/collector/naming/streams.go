@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -41,7 +42,12 @@ func appendStationStreams(streams []series.Stream, prefix string, stationTags ma
 		if baseName, _, hasID := series.CutIDSuffix(prefix + name); hasID { // A device's text must not select a stream ID.
 			name = baseName[len(prefix):] + "_" + name[len(baseName)-len(prefix)+1:]
 		}
-		streams = append(streams, newStream(prefix+names.claim(name), mergeTags(stationTags, tagPairs...)))
+		stream := newStream(prefix+names.claim(name), mergeTags(stationTags, tagPairs...))
+		// The texts of a device can look like a placement key or a quotient.
+		if foundPrefix, _ := statusname.GetFirstCandidate(stream.Name, stream.Tags["unit"]); foundPrefix != prefix && stream.Name != prefix+"status" {
+			stream.Tags["status_stream"] = cmp.Or(stream.Tags["status_stream"], prefix+"status")
+		}
+		streams = append(streams, stream)
 	}
 	addStream("status", "kind", "status")
 	phasorSuffixes, analogSuffixes := numberRepeatedPhasors(station.Phasors), numberRepeatedAnalogs(station.Analogs)

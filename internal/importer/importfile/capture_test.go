@@ -1,11 +1,13 @@
 package importfile
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/collector"
+	"github.com/phasordb/phasordb/internal/collector/testframes"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/formats/c37118/c37118test"
 )
@@ -48,6 +50,25 @@ func TestIrregularCapturesAreReadOrExplained(t *testing.T) {
 	} {
 		result, err := importFiles(t, Options{Capture: test.options}, "file", test.content)
 		require.Regexp(t, test.expected, describeOutcome(result, err))
+	}
+}
+
+// The importer adds its prefix to the tag, as it does to the names.
+func TestChannelsWhoseNamesSuggestAnotherStatusStreamHaveATag(t *testing.T) {
+	config := testframes.BuildConfig(1, "R", "S", "BUS::T")
+	config.Stations[0].Name = "50Hz"
+	content := append(testframes.EncodeConfig(c37118.TypeConfig2, 7, config), testframes.EncodeData(7, config, 0, 0, 3)...)
+	for prefix, runPrefix := range map[string]string{"": "pmu-7/50Hz/", "site": "50Hz/", "site::": "50Hz/"} {
+		result, err := importFiles(t, Options{Capture: collector.CaptureOptions{Prefix: prefix}}, "file", string(content))
+		require.NoError(t, err)
+		actual := map[string]string{}
+		for name, run := range result.runs {
+			if status := run.Tags["status_stream"]; status != "" {
+				actual[strings.TrimPrefix(name, runPrefix)] = status
+			}
+		}
+		status := runPrefix + "status"
+		require.Equal(t, map[string]string{"S.magnitude": status, "S.angle": status, "BUS::T.magnitude": status, "BUS::T.angle": status}, actual, prefix)
 	}
 }
 

@@ -19,3 +19,14 @@ func TestPlacementKeyIsAParentPrefix(t *testing.T) {
 	}
 	require.NotContains(t, ListParentCandidates("pmu1::VA", ""), "pmu1::status", "ListCandidates has it")
 }
+
+func TestSlashThatResemblesAQuotientCanEndThePrefix(t *testing.T) {
+	for name, expected := range map[string]string{
+		"pmu/SUB 50Hz/S.magnitude": "pmu/SUB 50Hz/status", "pmu/dV/dt": "pmu/dV/status", "pmu/A(1/V)": "pmu/A(1/status", "pmu::50Hz/SEC": "pmu::50Hz/status",
+	} {
+		names := ListCandidates(name, "")
+		require.Contains(t, names, expected)
+		require.NotEqual(t, expected, names[0], "the quotient is preferred")
+	}
+	require.Len(t, ListCandidates("pmu/VA", "V"), len(lastParts))
+}

@@ -73,9 +73,14 @@ func GetFirstCandidate(name, unit string) (prefix, lastPart string) {
 }
 
 // ListCandidates returns the possible names of the status stream beside the stream called name, in the order of preference.
+// The last ones are for a slash that only resembles a quotient, as between the station "50Hz" and the phase "S".
 func ListCandidates(name, unit string) []string {
 	prefix := findDevicePrefix(name, unit)
-	return listNames(append(ListKeyPrefixes(name, len(prefix), len(name)), prefix)...)
+	prefixes := append(ListKeyPrefixes(name, len(prefix), len(name)), prefix)
+	if length := strings.LastIndex(name, "/") + 1; length > len(prefix) {
+		prefixes = append(prefixes, name[:length])
+	}
+	return listNames(prefixes...)
 }
 
 // ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.
