@@ -354,8 +354,8 @@ func (r *derivedRunner) writeDifferences(ctx context.Context, jobs []job, readEr
 	differences := make([]difference, len(jobs))
 	for offset := 0; offset < len(jobs) && readError == nil; offset++ {
 		current, found := &jobs[offset], &differences[offset]
-		found.expected, unfinished[offset] = r.computeExpected(ctx, current)
 		found.actual = current.getPoints(current.instance.output.ID, current.interval)
+		unfinished[offset] = r.computeExpected(ctx, current, found)
 		found.deleted = found.findDeletion(current.findComputableStart())
 	}
 	if readError == nil {
@@ -409,18 +409,22 @@ func (r *derivedRunner) recordWrite(index int, times []int64) {
 type difference struct {
 	actual, expected series.Points
 	deleted          series.Interval
+	// unconfirmedTimes has the times of expected that actual lacks, and that lack a status word.
+	unconfirmedTimes []int64
 	// isSummarized, unless nil, marks the points of expected that a kept window describes.
 	isSummarized []bool
 }
 
 // limitDeletions removes from the deletions of jobs the points that may not be computable again, and adds the kept windows that differ. A job that
-// cannot find out deletes nothing, and gets an element of failures. Without a deletion or a kept window, it needs no request.
+// cannot find out deletes nothing, and gets an element of failures. Without a deletion, a kept window or an unconfirmed time, it needs no request.
+// Where a job may delete nothing, it also adds no unconfirmed point, because a repair can have dropped the word that has flagged it.
 func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differences []difference, failures []error) {
 	var ids []series.StreamID
 	deletedIDs := map[int][]series.StreamID{}
 	r.mutex.Lock()
 	for offset, current := range jobs {
-		if reported, deleted := r.progress[current.index].deletedInputIDs, differences[offset].deleted; len(reported) > 0 || deleted.Start < deleted.End || current.keptSpan != (series.Interval{}) {
+		if reported, deleted := r.progress[current.index].deletedInputIDs, differences[offset].deleted; len(reported) > 0 || deleted.Start < deleted.End ||
+			current.keptSpan != (series.Interval{}) || len(differences[offset].unconfirmedTimes) > 0 {
 			ids, deletedIDs[offset] = append(append(ids, current.instance.output.ID), current.instance.inputIDs...), reported
 		}
 	}
@@ -444,6 +448,9 @@ func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differen
 		}
 		r.mutex.Unlock()
 		start = max(start, jobs[offset].findComputableStart())
+		if count, _ := slices.BinarySearch(found.unconfirmedTimes, start); count > 0 {
+			found.expected = filterByTimes(found.expected, found.unconfirmedTimes[:count], false)
+		}
 		found.deleted = found.findDeletion(start)
 		if err := r.compareKeptWindows(ctx, &jobs[offset], found, start); err != nil {
 			found.deleted, failures[offset] = found.findDeletion(series.EndOfTime), err
@@ -451,9 +458,9 @@ func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differen
 	}
 }
 
-// computeExpected returns the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
+// computeExpected sets the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
 // It omits those whose status word may have expired, because they can be filler.
-func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expected series.Points, withheld series.Interval) {
+func (r *derivedRunner) computeExpected(ctx context.Context, current *job, found *difference) (withheld series.Interval) {
 	expected, err := current.evaluate(intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
 		r.reportFailure(ctx, "a derived stream cannot be computed, and keeps its points", err)
@@ -464,14 +471,17 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job) (expe
 	withheld = series.Interval{Start: series.EndOfTime, End: series.MinTime}
 	wordsStart := current.findExpiredEnd(current.instance.statusIDs)
 	for index, pointTime := range expected.Times {
-		if pointTime < wordsStart {
+		if pointTime < wordsStart || isKept[index] {
 			continue
 		}
-		if isKept[index] = isKept[index] || pointTime < recent.Start || pointTime >= recent.End; !isKept[index] {
+		if isKept[index] = pointTime < recent.Start || pointTime >= recent.End; !isKept[index] {
 			withheld = uniteIntervals(withheld, series.Interval{Start: pointTime, End: pointTime + 1})
+		} else if _, isStored := slices.BinarySearch(found.actual.Times, pointTime); !isStored {
+			found.unconfirmedTimes = append(found.unconfirmedTimes, pointTime)
 		}
 	}
-	return selectPoints(expected, isKept), withheld
+	found.expected = selectPoints(expected, isKept)
+	return withheld
 }
 
 // findDeletion covers the points of actual from start on that expected lacks. The result is inverted if there are none.

@@ -75,6 +75,35 @@ func TestRepairOfALostObjectProtectsDerivedPoints(t *testing.T) {
 	require.Empty(t, f.getKeptBefore(t, "derived/other"))
 }
 
+func TestRepairOfStatusWordsAddsNoFillerToADerivedStream(t *testing.T) {
+	const output, flaggedIndex = "derived/flagged", 1
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	input, status, times := newStream("input/pmu/value"), newStream("input/pmu/status"), make([]int64, 3000)
+	words, values := make([]float64, len(times)), slices.Repeat([]float64{60}, len(times))
+	for index := range times {
+		times[index] = int64(index)
+	}
+	words[flaggedIndex], values[flaggedIndex] = absentStatus, 0
+	f.writePoints(t, status, times, words...)
+	f.flushNodes(t)
+	path := f.findOnlyObject(t)
+	f.writePoints(t, input, times, values...)
+	f.startCommand(t, "rules", writeFile(t, formatDerivedStream("flagged", strconv.Quote(input.Name), output, "")))
+	expected := slices.Delete(values, flaggedIndex, flaggedIndex+1)
+	f.waitForValues(t, output, expected...)
+	damageFirstLeaf(t, path)
+	f.dropDamage(t, status)
+
+	t.Log("the job of a write compares the points around it, and still corrects a stored point without a word")
+	f.writePoints(t, input, []int64{0, 2}, 59, 59)
+	expected[0], expected[1] = 59, 59
+	f.waitForValues(t, output, expected...)
+
+	t.Log("a sample counts again once it has a word")
+	f.writePoints(t, status, []int64{flaggedIndex}, 0)
+	f.waitForValues(t, output, slices.Insert(expected, flaggedIndex, 0)...)
+}
+
 func TestKnownIssueRepairByTheGoClientDeletesDerivedPoints(t *testing.T) {
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
 	input, values := f.writeLeaves(t)
