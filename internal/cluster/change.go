@@ -143,12 +143,13 @@ func DeleteReleasedJournals(released *State) Decision {
 	}
 }
 
-// Flush is a new root, built from the root of Base and the mutations of the
-// epoch Base.Flushed.Epoch up to Sequence.
+// Flush is a new root, built from the root of Base, its first PrecedingSliceCount
+// pending slices, and the mutations of the next epoch up to Sequence.
 type Flush struct {
-	Base     *Range
-	Root     []byte
-	Sequence uint64
+	Base                *Range
+	Root                []byte
+	PrecedingSliceCount int
+	Sequence            uint64
 	// Marks replaces those of the range, unless it is nil.
 	Marks []byte
 }
@@ -165,7 +166,7 @@ func CommitFlushes(owner JournalID, flushes []Flush) Decision {
 		for _, flush := range flushes {
 			current := state.Ranges[flush.Base.Index]
 			if current.Owner == owner && current.GetLastRevision() == flush.Base.GetLastRevision() {
-				next := current.Advance(flush.Root, flush.Sequence)
+				next := current.CompleteSlices(flush.PrecedingSliceCount).Advance(flush.Root, flush.Sequence)
 				if flush.Marks != nil {
 					next.Marks = flush.Marks
 				}

@@ -76,10 +76,17 @@ func (r Range) Transfer(owner JournalID, end uint64) *Range {
 func (r Range) Advance(root []byte, sequence uint64) *Range {
 	r.Root = root
 	if len(r.Pending) > 0 && sequence >= r.Pending[0].End {
-		r.Pending = r.Pending[1:]
+		return r.CompleteSlices(1)
+	}
+	r.Flushed.Sequence = max(r.Flushed.Sequence, sequence)
+	return &r
+}
+
+// CompleteSlices returns the range as if its root had the first sliceCount pending slices.
+func (r Range) CompleteSlices(sliceCount int) *Range {
+	if sliceCount > 0 {
+		r.Pending = r.Pending[sliceCount:]
 		r.Flushed = Position{Epoch: r.GetOldestEpoch()}
-	} else {
-		r.Flushed.Sequence = max(r.Flushed.Sequence, sequence)
 	}
 	return &r
 }

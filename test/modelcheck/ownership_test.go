@@ -206,15 +206,21 @@ func (m ownershipModel) commitRequest(s ownershipState, r request) {
 	s.revision++
 	if r.kind == flush {
 		if (isSourceUnchanged || m.defect == omitsOwnerGuard) && (hasNoLaterFlush || m.defect == omitsRootGuard) {
-			m.applyFlush(s, r)
+			maxSliceCount := uint8(1)
+			for _, base := range r.bases {
+				maxSliceCount = max(maxSliceCount, base.epoch-base.firstEpoch)
+			}
+			for extraCount := range maxSliceCount {
+				m.applyFlush(s, r, 1+extraCount)
+			}
 		}
 	} else if isSourceUnchanged && (isTargetUnchanged || m.defect == omitsTargetGuard) {
 		m.applyTransfer(s, r)
 	}
 }
 
-// applyFlush completes the first slice of each range that has one.
-func (m ownershipModel) applyFlush(s ownershipState, r request) {
+// applyFlush completes up to sliceCount slices of each range.
+func (m ownershipModel) applyFlush(s ownershipState, r request, sliceCount uint8) {
 	key, violation := rootKey{rangeMask: r.rangeMask, writer: r.source}, ""
 	for index, base := range r.bases {
 		if !hasRange(r.rangeMask, index) {
@@ -224,7 +230,7 @@ func (m ownershipModel) applyFlush(s ownershipState, r request) {
 		if base != *expected || s.journals[r.source].isSealed {
 			violation = invalidFlush
 		}
-		expected.firstEpoch = min(base.firstEpoch+1, base.epoch)
+		expected.firstEpoch = min(base.firstEpoch+sliceCount, base.epoch)
 		expected.root = root{s.revision, r.source, expected.firstEpoch}
 		key.flushedEpochs[index] = expected.firstEpoch
 	}

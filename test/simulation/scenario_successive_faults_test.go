@@ -5,6 +5,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
 )
 
 // The takeovers of real faults must not raise the detector's backoff for the next one.
@@ -39,4 +41,29 @@ func TestScenarioSuccessiveFaults(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each step of a replay rewrites all streams of its range, so their number must follow the data, and not the failures.
+func TestScenarioSlicesOfSuccessiveOwnersShareReplaySteps(t *testing.T) {
+	const failureCount, interval, maxStepCount = 12, time.Second, 3
+	settings := MakeDefaultSettings()
+	settings.RangeCount, settings.SkipsDiskAudits = 1, true
+	runScript(t, settings, func(c *Cluster) {
+		c.StartSubscriber()
+		c.StartHTTPClients()
+		waitForFlushes(c)
+		c.degradeStoreOnAllHosts(storeOutages["requests fail"], (failureCount+1)*interval)
+		for range failureCount {
+			c.FindOwner(0).Crash(interval / 2)
+			c.Sleep(interval)
+		}
+		initialCount, sliceCounts := len(c.GetState().Ranges[0].Pending), map[int]bool{}
+		c.WaitForState("the replay ends", func(state *cluster.State) bool {
+			sliceCounts[len(state.Ranges[0].Pending)] = true
+			return len(state.Ranges[0].Pending) == 0
+		})
+		if stepCount := len(sliceCounts) - 1; initialCount < failureCount-1 || stepCount > maxStepCount {
+			c.Fail("slices share replay steps", "%d slices took %d steps, expected at least %d in at most %d", initialCount, stepCount, failureCount-1, maxStepCount)
+		}
+	})
 }

@@ -142,7 +142,7 @@ func TestSeeds(t *testing.T) {
 func listMissingEvents(totals map[string]int) []string {
 	expected := []string{
 		"runs with groups of 3", "runs with groups of 5", "range takeovers", "range handoffs",
-		"range transfers during a replay", "partial replay steps", "tail copies", "abstentions in seals",
+		"range transfers during a replay", "partial replay steps", "replay steps of several slices", "tail copies", "abstentions in seals",
 		"seals that took over 1 s", "requests refused by a seal", "writes refused as journal_full", "repaired entries",
 		"damaged disks repaired", "failed or interrupted disk operations", "config store requests with unknown outcome",
 		"checked queries", "failed writes that may be stored", "failed writes that are not stored", "segment files",

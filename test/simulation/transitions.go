@@ -161,6 +161,9 @@ func (k *checker) checkRangeFlush(previous *cluster.State, before, after *cluste
 	if len(after.Pending) > 0 && replayedCount == 0 {
 		k.cluster.count("partial replay steps")
 	}
+	if replayedCount > 1 {
+		k.cluster.count("replay steps of several slices")
+	}
 }
 
 // checkRestore adopts the ends of a new generation, which may differ from the lost ones in unacknowledged writes.

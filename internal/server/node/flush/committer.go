@@ -140,7 +140,7 @@ func (c *Committer) flushTrees(
 		state := hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
-			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
+			Range: update.Base.Index, Epoch: update.GetEnd().Epoch, Sequence: update.Sequence, Undone: update.Undone, EncodeMarks: encoders[position],
 			RestoredExpiries: update.RestoredExpiries, Stamp: now, EarliestTime: earliestTime,
 			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
 			ListsDeletions: state.Permits(cluster.FormatVersion6),
@@ -192,7 +192,7 @@ func (c *Committer) flushTrees(
 func (c *Committer) makeMarkEncoders(updates []writebuffer.Update) (encoders []tree.MarkEncoder, recordMarks [][]byte) {
 	encoders, recordMarks = make([]tree.MarkEncoder, len(updates)), make([][]byte, len(updates))
 	for position, update := range updates {
-		if c.config.Marks != nil && update.Sequence > update.Base.Flushed.Sequence && c.config.Marks.HasNewMarks(update.Base) {
+		if c.config.Marks != nil && update.Base.Flushed.Before(update.GetEnd()) && c.config.Marks.HasNewMarks(update.Base) {
 			encoders[position] = func(readRoot func() ([]byte, error)) (root []byte, err error) {
 				recordMarks[position], root, err = c.config.Marks.EncodeMarks(update.Base, readRoot)
 				return root, err
@@ -210,7 +210,9 @@ func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Updat
 			continue // The flush may still modify the update.
 		}
 		if update := updates[position]; work.isEmpty() || !bytes.Equal(root, update.Base.Root) {
-			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence, Marks: recordMarks[position]})
+			flushes = append(flushes, cluster.Flush{
+				Base: update.Base, Root: root, PrecedingSliceCount: update.PrecedingSliceCount, Sequence: update.Sequence, Marks: recordMarks[position],
+			})
 		}
 	}
 	decide := cluster.RequireJoinCount(joinCount, cluster.CommitFlushes(c.config.JournalID, flushes))

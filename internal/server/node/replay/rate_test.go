@@ -44,7 +44,7 @@ func (c *timedCluster) CommitReplay(_ context.Context, updates []writebuffer.Upd
 	time.Sleep(c.latency)
 	state := c.state.Load().Clone()
 	for _, update := range updates {
-		state.Ranges[update.Base.Index] = update.Base.Advance(nil, update.Sequence)
+		state.Ranges[update.Base.Index] = update.Base.CompleteSlices(update.PrecedingSliceCount).Advance(nil, update.Sequence)
 	}
 	c.state.Store(state)
 	c.commitCount.Add(1)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,7 +60,7 @@ type Config struct {
 	StepBytes int64
 	// AddMarks receives the marks of the inherited blocks that a step is about to commit, if they have any. An error prevents that commit.
 	AddMarks func(ctx context.Context, base *cluster.Range, replayed dedup.Table) error
-	// OnRead, if not nil, receives all blocks of the first pending slice of base, if inherited, that a step is about to commit.
+	// OnRead, if not nil, receives in one call all inherited blocks of base that a step is about to commit.
 	OnRead func(base *cluster.Range, blocks []Block)
 }
 
@@ -236,7 +237,7 @@ func (r *Replayer) adjustStepSize(ctx context.Context, hasFailed bool) {
 	}
 }
 
-// readStep reads from the first pending slice of as many ranges as fit in step. Each concurrent
+// readStep reads from the pending slices of as many ranges as fit in step. Each concurrent
 // read has its own share, so that the replicas need not send blocks for which the step has no room.
 func (r *Replayer) readStep(
 	ctx context.Context, state *cluster.State, pending []*cluster.Range, step *replayStep,
@@ -255,8 +256,7 @@ func (r *Replayer) readStep(
 			read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
 			update, err := r.readRange(ctx, state, record, read, shareBytes)
 			updates[position] = update
-			step.addRange()
-			shareBytes -= read.sizeBytes + rangeCostBytes
+			shareBytes -= read.sizeBytes
 			if err != nil && ctx.Err() == nil {
 				r.recordFailedRead(record.Index, err)
 			}
@@ -267,18 +267,47 @@ func (r *Replayer) readStep(
 }
 
 // readRange returns an update without a base if the step became full before the range had a whole block.
+// It reads as many inherited slices as fit, because each step of a range rewrites the edges of all its streams.
 func (r *Replayer) readRange(
 	ctx context.Context, state *cluster.State, record *cluster.Range, read *rangeRead, maxBytes int64,
 ) (writebuffer.Update, error) {
+	last, hasAdvanced, err := r.readSlice(ctx, state, record, read, maxBytes)
+	if !hasAdvanced {
+		return writebuffer.Update{}, err
+	}
+	update, blocks := writebuffer.Update{Base: record, Deltas: read.deltas, Sequence: last}, read.blocks
+	// A spilled slice has its own step, whose commit must exclude the node's flushes.
+	for index := 1; index < len(record.Pending) && record.Pending[index].Epoch != record.Epoch; index++ {
+		if last < record.Pending[index-1].End || read.sizeBytes >= maxBytes || read.step.isFull() {
+			break
+		}
+		// A failed read leaves the update as it is. The next step begins with that slice, and reports the error.
+		read.deltas = maps.Clone(read.deltas)
+		if last, hasAdvanced, _ = r.readSlice(ctx, state, record.CompleteSlices(index), read, maxBytes-read.sizeBytes); !hasAdvanced {
+			break
+		}
+		update, blocks = writebuffer.Update{Base: record, Deltas: read.deltas, PrecedingSliceCount: index, Sequence: last}, read.blocks
+	}
+	if record.Pending[0].Epoch != record.Epoch && r.config.OnRead != nil {
+		r.config.OnRead(record, blocks)
+	}
+	return update, nil
+}
+
+// readSlice adds to read from the first pending slice of record. Without hasAdvanced, nothing that it has added may be committed.
+func (r *Replayer) readSlice(
+	ctx context.Context, state *cluster.State, record *cluster.Range, read *rangeRead, maxBytes int64,
+) (last uint64, hasAdvanced bool, err error) {
+	defer read.addSliceCost()
 	var cost time.Duration
 	var replayedMarks dedup.Table
-	last, err := r.config.Slices.Read(ctx, state, record, maxBytes, func(response *pb.ReadSliceResponse) bool {
+	last, err = r.config.Slices.Read(ctx, state, record, maxBytes, func(response *pb.ReadSliceResponse) bool {
 		sizeBytes := response.SizeVT()
 		r.replayedBytes.Add(int64(sizeBytes))
 		cost += admission.MessageCost + time.Duration(sizeBytes)*admission.EncodedByteCost
 		position := cluster.Position{Epoch: record.Flushed.Epoch, Sequence: response.Span.GetLast()}
 		replayedMarks.AddSummaries(response.Marks, position)
-		return read.addResponse(response)
+		return read.addResponse(position.Epoch, response)
 	})
 	// A wait during the read would look like a slow replica.
 	err = errors.Join(err, read.err, admission.Charge(ctx, admission.Flush, cost))
@@ -286,16 +315,7 @@ func (r *Replayer) readRange(
 	if err == nil && isInherited && !replayedMarks.IsEmpty() {
 		err = r.config.AddMarks(ctx, record, replayedMarks)
 	}
-	if err != nil {
-		return writebuffer.Update{}, err
-	}
-	if last == record.Flushed.Sequence && last < record.Pending[0].End {
-		return writebuffer.Update{}, nil
-	}
-	if isInherited && r.config.OnRead != nil {
-		r.config.OnRead(record, read.blocks)
-	}
-	return writebuffer.Update{Base: record, Deltas: read.deltas, Sequence: last}, nil
+	return last, err == nil && (last > record.Flushed.Sequence || last >= record.Pending[0].End), err
 }
 
 func (r *Replayer) recordFailedRead(index uint32, err error) {

@@ -12,7 +12,7 @@ import (
 
 func TestReplayStepHasABoundedRangeCountAndBeginsWithAwaitedRanges(t *testing.T) {
 	const rangeCount, owner, awaited = 4096, 1, 4000
-	const maxStepRanges = defaultStepBytes/rangeCostBytes + maxConcurrentReads
+	const maxStepRanges = defaultStepBytes/sliceCostBytes + maxConcurrentReads
 	for name, test := range map[string]struct {
 		prepare        func(*Replayer)
 		expectsAwaited bool

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -18,8 +19,8 @@ const (
 	// steps is apart from the buffer limit: new writes cannot flush before the replay
 	// ends, so they must not be able to starve it.
 	defaultStepBytes = 32 << 20
-	// rangeCostBytes is the memory for flushing a range, however few mutations it has.
-	rangeCostBytes = 16 << 10
+	// sliceCostBytes is the memory for flushing a range, however few mutations it has. Each slice counts, which also bounds the reads of a step.
+	sliceCostBytes = 16 << 10
 
 	// The estimated memory of each item of a block, once it is parsed and a flush has indexed it.
 	replayedStreamBytes   = 1024
@@ -58,8 +59,6 @@ func (s *replayStep) add(blockBytes int64, decoded record.DecodedSize) (hadRoom 
 	return hadRoom
 }
 
-func (s *replayStep) addRange() { s.add(rangeCostBytes, record.DecodedSize{}) }
-
 func (s *replayStep) addFixedBytes(sizeBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -88,9 +87,9 @@ func (s *replayStep) exceedsLimit(addedMemoryBytes int64) bool {
 
 // Block is the mutations of a range in some records of a slice.
 type Block struct {
-	// LastSequence is at least that of each of those records.
-	LastSequence uint64
-	Data         []byte
+	// End is at least the position of each of those records.
+	End  cluster.Position
+	Data []byte
 }
 
 // rangeRead collects the deltas of one range in a step.
@@ -99,14 +98,19 @@ type rangeRead struct {
 	deltas writebuffer.Deltas
 	blocks []Block
 	err    error
-	// sizeBytes is the size of the blocks in deltas.
+	// sizeBytes is the size of the blocks in deltas, plus sliceCostBytes for each slice.
 	sizeBytes int64
 	// reservedBytes is the size of a block that the step counts, although only parts of it have arrived.
 	reservedBytes int64
 }
 
-// addResponse reports whether the read should continue.
-func (r *rangeRead) addResponse(response *pb.ReadSliceResponse) bool {
+func (r *rangeRead) addSliceCost() {
+	r.step.add(sliceCostBytes, record.DecodedSize{})
+	r.sizeBytes += sliceCostBytes
+}
+
+// addResponse takes a response for the slice of epoch, and reports whether the read should continue.
+func (r *rangeRead) addResponse(epoch uint64, response *pb.ReadSliceResponse) bool {
 	if len(response.BlockPart) > 0 {
 		return r.reserveBlock(response.BlockBytes)
 	}
@@ -115,7 +119,7 @@ func (r *rangeRead) addResponse(response *pb.ReadSliceResponse) bool {
 		if index < len(response.BlockEnds) {
 			lastSequence = response.BlockEnds[index]
 		}
-		r.blocks = append(r.blocks, Block{lastSequence, block})
+		r.blocks = append(r.blocks, Block{cluster.Position{Epoch: epoch, Sequence: lastSequence}, block})
 		r.err = r.addBlock(block)
 		if r.err != nil {
 			return false

@@ -123,7 +123,7 @@ func TestNextOwnerContinuesAfterTheCommittedStep(t *testing.T) {
 		blockCounts = append(blockCounts, len(update.Deltas[journaltest.GetStreamID(0)]))
 		r.config.JournalID++
 		r = New(r.config)
-		state.Ranges[0] = update.Base.Advance(nil, update.Sequence).Transfer(r.config.JournalID, 0)
+		state.Ranges[0] = update.Base.CompleteSlices(update.PrecedingSliceCount).Advance(nil, update.Sequence).Transfer(r.config.JournalID, 0)
 	}
 	require.Equal(t, []int{64, 64, 22}, blockCounts)
 }

@@ -31,7 +31,7 @@ type tailBlock struct {
 	written timeCover
 }
 
-// RecordReplay takes the blocks that a replay has read from the first pending slice of base, before it commits them.
+// RecordReplay takes all blocks that a replay step has read from the pending slices of base, before it commits them.
 func (l *Log) RecordReplay(base *cluster.Range, blocks []replay.Block) {
 	var tail *replayTail
 	if l.isRecording.Load() {
@@ -57,7 +57,7 @@ func extendTail(previous *replayTail, base *cluster.Range, blocks []replay.Block
 		tail = &replayTail{previous.epoch, previous.baseVersion, previous.start, slices.Clone(previous.blocks)}
 	}
 	for index, block := range blocks {
-		added := tailBlock{end: cluster.Position{Epoch: base.Flushed.Epoch, Sequence: block.LastSequence}}
+		added := tailBlock{end: block.End}
 		if index >= len(blocks)-maxTailBlocks {
 			err := segment.VisitDeltas(block.Data, func(_ series.StreamID, delta memtable.Delta) {
 				for _, chunk := range delta.Chunks() {

@@ -19,7 +19,7 @@ func (r *testRange) replayPending() {
 	var blocks []replay.Block
 	for _, record := range r.unflushed {
 		block := &pb.RangeBlock{StreamIds: [][]byte{record.id[:]}, Deltas: [][]byte{record.delta.AppendBinary(nil)}}
-		blocks = append(blocks, replay.Block{LastSequence: record.position.Sequence, Data: pb.Marshal(block)})
+		blocks = append(blocks, replay.Block{End: record.position, Data: pb.Marshal(block)})
 	}
 	r.log.RecordReplay(&cluster.Range{Epoch: r.position.Epoch, Root: r.root, Flushed: r.unflushed[0].position}, blocks)
 	r.beginFlush()()

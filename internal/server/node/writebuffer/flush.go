@@ -9,12 +9,14 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// Update is the mutations of a range's flushed epoch up to Sequence, to be
+// Update is the mutations of a range after its flushed position and up to GetEnd, to be
 // applied to the root of Base.
 type Update struct {
-	Base     *cluster.Range
-	Deltas   Deltas
-	Sequence uint64
+	Base   *cluster.Range
+	Deltas Deltas
+	// PrecedingSliceCount is the number of pending slices of Base that precede the epoch of Sequence. Only a replay has any.
+	PrecedingSliceCount int
+	Sequence            uint64
 	// IsUndo marks Deltas that no journal has. They precede the range's deferred mutations, and cannot be deferred.
 	IsUndo bool
 	// Undone and RestoredExpiries are those of tree.RangeUpdate.
@@ -24,6 +26,11 @@ type Update struct {
 	OnRead func()
 	// OnCommit, unless nil, receives the node's mirror after the transaction with the new root, which may have skipped it.
 	OnCommit func(*cluster.State)
+}
+
+// GetEnd returns the position up to which the new root has the mutations of the range.
+func (u *Update) GetEnd() cluster.Position {
+	return cluster.Position{Epoch: u.Base.CompleteSlices(u.PrecedingSliceCount).Flushed.Epoch, Sequence: u.Sequence}
 }
 
 // Evictions lists, by range index, the streams without a mutation since the previous flush or spill. The Set has forgotten them.
