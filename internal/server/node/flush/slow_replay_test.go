@@ -1,7 +1,6 @@
 package flush
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,29 +8,67 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-// The replay of the spilled records takes 1.25 of them in each second, in which one more is written.
-func TestKnownIssueSpillsEndBeforeASlowReplayHasCaughtUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const inheritedSeconds = 40
-		n := startBufferingNode(t, true, 0)
-		for range inheritedSeconds {
-			n.writeStreams(5, time.Second)
-		}
-		commitReplay := func(sequence uint64) {
-			_, err := n.flusher.CommitReplay(t.Context(), []writebuffer.Update{{Base: n.state.Load().Ranges[0], Sequence: sequence}})
-			require.NoError(t, err)
-		}
-		commitReplay(n.state.Load().Ranges[0].Pending[0].End)
-		var err error
-		for second := uint64(1); err == nil && n.buffers.CountSpilledRanges(n.state.Load()) > 0; second++ {
-			commitReplay(min(second*5/4, n.buffers.AddSpilledSlice(n.state.Load().Ranges[0]).Pending[0].End))
-			if n.writeStreams(5, time.Second); n.buffers.GetSpace().GetUtilization() > stallWatermark {
-				err = errors.New("the buffers fill although the replay gains on the writes")
+// inheritedSeconds is the time for which the range of a slowReplay has spilled behind an inherited slice.
+const inheritedSeconds = 40
+
+// slowReplay is a node that writes one record in each second.
+type slowReplay struct {
+	*bufferingNode
+	t *testing.T
+	// position is the fractional sequence number that the replay has reached.
+	position float64
+}
+
+func startSlowReplay(t *testing.T) *slowReplay {
+	r := &slowReplay{bufferingNode: startBufferingNode(t, true, 0), t: t}
+	for range inheritedSeconds {
+		r.writeStreams(5, time.Second)
+	}
+	r.commitReplay(r.state.Load().Ranges[0].Pending[0].End)
+	return r
+}
+
+func (r *slowReplay) commitReplay(sequence uint64) {
+	_, err := r.flusher.CommitReplay(r.t.Context(), []writebuffer.Update{{Base: r.state.Load().Ranges[0], Sequence: sequence}})
+	require.NoError(r.t, err)
+}
+
+func (r *slowReplay) isFinished() bool { return r.buffers.CountSpilledRanges(r.state.Load()) == 0 }
+
+// runSecond replays recordCount records, and writes one unless the buffers are full.
+func (r *slowReplay) runSecond(recordCount float64) (hasWritten bool) {
+	r.position += recordCount
+	r.commitReplay(min(uint64(r.position), r.buffers.AddSpilledSlice(r.state.Load().Ranges[0]).Pending[0].End))
+	if r.buffers.GetSpace().GetUtilization() > stallWatermark {
+		time.Sleep(time.Second)
+		return false
+	}
+	r.writeStreams(5, time.Second)
+	return true
+}
+
+func TestSpillsContinueWhileASlowReplayGainsOnTheWrites(t *testing.T) {
+	for _, recordsPerSecond := range []float64{1.15, 1.25, 1.5} {
+		synctest.Test(t, func(t *testing.T) {
+			for r := startSlowReplay(t); !r.isFinished(); {
+				require.True(t, r.runSecond(recordsPerSecond), "the buffers are full with recordsPerSecond=%v", recordsPerSecond)
 			}
-		}
-		expectedfailure.RequireFailure(t, err, "the buffers fill")
-	})
+		})
+	}
+}
+
+func TestSpillsEndIfTheReplayDoesNotGainOnTheWrites(t *testing.T) {
+	for recordsPerSecond, maxSeconds := range map[float64]uint64{0.25: 2 * inheritedSeconds, 0.75: 2 * inheritedSeconds, 1: 4 * inheritedSeconds} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startSlowReplay(t)
+			for r.runSecond(recordsPerSecond) {
+				require.Less(t, r.sequence.Load(), inheritedSeconds+maxSeconds, "recordsPerSecond=%v", recordsPerSecond)
+			}
+			for !r.isFinished() {
+				require.False(t, r.runSecond(recordsPerSecond), "spills have resumed with recordsPerSecond=%v", recordsPerSecond)
+			}
+		})
+	}
 }

@@ -45,25 +45,13 @@ func (f *Flusher) isFlushBlocked() bool {
 	return f.config.Health.isBlocked(progressTimeout)
 }
 
-// catchUpTime is the time for which ranges may still spill after the cause has ended.
-type catchUpTime time.Duration
-
-// advance reports whether the cause is present, or some of the time remains.
-func (c *catchUpTime) advance(elapsed time.Duration, hasCause bool) bool {
-	if hasCause {
-		*c += catchUpTime(elapsed)
-	} else {
-		*c = max(*c-catchUpTime(elapsed), 0)
-	}
-	return hasCause || *c > 0
-}
-
 // runSpills keeps space in the buffers while all flushes or some ranges are blocked, until ctx ends.
 //
-// Afterwards, the ranges that must first replay keep spilling for as long as that has lasted, which suffices for a replay at twice the
-// write rate. Without that limit, a producer that is faster than the replay would fill the journal, instead of being slowed by the buffers.
+// Afterwards, the ranges that must first replay keep spilling for as long as that has lasted, and then while their replay gains
+// on the writes. Without those limits, a producer that is faster than the replay would fill the journal, instead of being slowed by the buffers.
 func (f *Flusher) runSpills(ctx context.Context) {
 	var outage, blockedRanges catchUpTime
+	var backlog spillBacklog
 	var spilledAt time.Time
 	checkedAt := f.scheduler.Now()
 	for f.scheduler.Wait(ctx, f.spillMayBeDue) {
@@ -75,18 +63,21 @@ func (f *Flusher) runSpills(ctx context.Context) {
 			unflushable.UsedBytes, hasBlockedRange = f.config.Buffers.MeasureUnflushable(f.config.GetState())
 		}
 		f.unflushableBytes.Store(unflushable.UsedBytes)
-		followsOutage := outage.advance(elapsed, isBlocked)
-		followsBlockedRange := blockedRanges.advance(elapsed, hasBlockedRange) && f.scheduler.Since(spilledAt).Abs() >= minRangeSpillGap
+		followsOutage, followsBlockedRange := outage.advance(elapsed, isBlocked), blockedRanges.advance(elapsed, hasBlockedRange)
+		backlog.advance(f.config.Buffers.GetReplayedSequence(f.config.GetState()), f.GetUnflushedBytes(), isBlocked || hasBlockedRange)
 		f.expediteReplay(ctx, unflushable, followsOutage)
-		maySpill := isBlocked || (followsOutage || followsBlockedRange) && unflushable.GetUtilization() >= minUnflushableShare
+		maySpill := f.isSpillDue(isBlocked) && (isBlocked || unflushable.GetUtilization() >= minUnflushableShare)
+		if maySpill && !followsOutage {
+			maySpill = f.scheduler.Since(spilledAt).Abs() >= minRangeSpillGap && (followsBlockedRange || backlog.admitSpill(f.GetUnflushedBytes()))
+		}
 		// After the loss of a majority, the buffers may have the only copy.
-		if !maySpill || !f.isSpillDue(isBlocked) || f.config.GetState().HasLostMajority(f.config.JournalID) {
+		if !maySpill || f.config.GetState().HasLostMajority(f.config.JournalID) {
 			f.scheduler.Sleep(ctx, minSpillCheckGap)
 			continue
 		}
 		spilledAt = checkedAt
-		if hasSpace := f.spillBuffers(ctx, isBlocked); !hasSpace { // Each spill discards only the older generation.
-			f.spillBuffers(ctx, isBlocked)
+		if hasSpace := f.spillBuffers(ctx, isBlocked, &backlog); !hasSpace { // Each spill discards only the older generation.
+			f.spillBuffers(ctx, isBlocked, &backlog)
 		}
 		f.scheduler.Sleep(ctx, minSpillGap)
 	}
@@ -103,16 +94,19 @@ func (f *Flusher) expediteReplay(ctx context.Context, unflushable admission.Spac
 }
 
 // spillBuffers reports whether it has freed enough space.
-func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool) (hasSpace bool) {
+func (f *Flusher) spillBuffers(ctx context.Context, includesFlushable bool, backlog *spillBacklog) (hasSpace bool) {
 	hadSpilled := f.config.Buffers.CountSpilledRanges(f.config.GetState()) > 0
 	var pending *writebuffer.Pending[writebuffer.Evictions]
+	var end spillEnd
 	err := f.closeSegment(ctx, func(last uint64) {
 		pending = f.config.Buffers.EnqueueSpill(f.config.GetState(), last, includesFlushable)
+		end = spillEnd{last, f.GetUnflushedBytes()}
 	})
 	if err != nil {
 		return false // The journal is closed.
 	}
 	f.reportEvictions(pending.Wait())
+	backlog.spills = append(backlog.spills, end)
 	if !hadSpilled && f.config.Buffers.CountSpilledRanges(f.config.GetState()) > 0 {
 		slog.Warn("the buffers cannot be flushed; keeping the older unflushed writes only in the journal")
 	}

@@ -2,6 +2,7 @@ package writebuffer
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -111,14 +112,29 @@ func (b *Set) AddSpilledSlice(record *cluster.Range) *cluster.Range {
 	return record
 }
 
+// GetReplayedSequence returns the record up to which the roots in state have all spilled mutations, or math.MaxUint64 if they lack none.
+func (b *Set) GetReplayedSequence(state *cluster.State) uint64 {
+	sequence := uint64(math.MaxUint64)
+	for _, record := range b.listSpilledRanges(state) {
+		if len(record.Pending) > 0 {
+			return 0
+		}
+		sequence = min(sequence, record.Flushed.Sequence)
+	}
+	return sequence
+}
+
 // CountSpilledRanges returns the number of ranges whose roots in state lack spilled mutations.
-func (b *Set) CountSpilledRanges(state *cluster.State) (rangeCount int) {
+func (b *Set) CountSpilledRanges(state *cluster.State) int { return len(b.listSpilledRanges(state)) }
+
+// listSpilledRanges returns the records of those ranges, in any order.
+func (b *Set) listSpilledRanges(state *cluster.State) (records []*cluster.Range) {
 	if spilled := b.spilled.Load(); spilled != nil {
 		for index, r := range *spilled {
 			if r.hasSpilledMutations(state.Ranges[index]) {
-				rangeCount++
+				records = append(records, state.Ranges[index])
 			}
 		}
 	}
-	return rangeCount
+	return records
 }
