@@ -31,8 +31,7 @@ func TestEpisodesOfRandomFaultsStayWithinTheStallBound(t *testing.T) {
 			mutex.Lock()
 			results = append(results, seedResults...)
 			mutex.Unlock()
-			c.WaitUntilServing()
-			c.loop.Stop() // The check of the reclamation would simulate minutes of an idle fleet.
+			c.ReadBackAndStop()
 		}}
 	}
 	runSeeds(t, *firstSeed, *episodeSeedCount, getScenario, map[string]int{})

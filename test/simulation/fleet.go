@@ -3,11 +3,13 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/virtual"
 )
@@ -27,9 +29,16 @@ func MakeFleetSettings() Settings {
 	return settings
 }
 
-// sensors are the streams of one producer that only cause load. The checker ignores them.
+// sensors are the streams of one producer that cause load. They are checked only at the end of a run.
 type sensors struct {
-	layout *producer.Layout
+	streams []series.Stream
+	layout  *producer.Layout
+	frames  []sensorFrame // By ascending time.
+}
+
+type sensorFrame struct {
+	write  *clientWrite
+	time   int64
 	values []float64
 }
 
@@ -38,18 +47,47 @@ func newSensors(producerIndex int, settings Settings) *sensors {
 	for index := range streams {
 		streams[index] = series.Named(fmt.Sprintf("%d/%d", producerIndex, index))
 	}
-	return &sensors{producer.NewLayout(streams, settings.RangeCount), make([]float64, len(streams))}
+	return &sensors{streams: streams, layout: producer.NewLayout(streams, settings.RangeCount)}
 }
 
-func (s *sensors) addFrame(c *Cluster, write *producer.Write) {
-	if len(s.values) == 0 {
+func (s *sensors) addFrame(c *Cluster, write *clientWrite) {
+	if len(s.streams) == 0 {
 		return
 	}
-	for index := range s.values {
-		s.values[index] = c.random.Float64()
+	frame := sensorFrame{write, firstTime + int64(c.Now()), make([]float64, len(s.streams))}
+	for index := range frame.values {
+		frame.values[index] = c.random.Float64()
 	}
-	times := []int64{firstTime + int64(c.Now())}
-	write.AddFrames(s.layout, batch.Frames{ColumnCount: len(s.values), Times: times, Values: s.values})
+	if last := len(s.frames) - 1; last >= 0 {
+		frame.time = max(frame.time, s.frames[last].time+1)
+	}
+	s.frames = append(s.frames, frame)
+	write.queued.AddFrames(s.layout, batch.Frames{ColumnCount: len(s.streams), Times: []int64{frame.time}, Values: frame.values})
+}
+
+// checkRoots requires that the committed roots have every acknowledged frame.
+func (s *sensors) checkRoots(c *Cluster) {
+	ctx, trees := context.Background(), tree.NewSerialStore(c.operator.Process.GetScheduler(), c.Bucket.Objects)
+	acknowledged := slices.DeleteFunc(slices.Clone(s.frames), func(frame sensorFrame) bool { return !frame.write.isAcknowledged })
+	for column, stream := range s.streams {
+		record, missing := c.GetState().Ranges[series.RangeOf(stream.ID, c.Settings.RangeCount)], acknowledged
+		reader, err := trees.OpenStream(ctx, tree.RangeState{Root: record.Root}, stream.ID)
+		if err == nil {
+			err = reader.Raw(ctx, series.AllTime, func(points series.Points) error {
+				for index, time := range points.Times {
+					if len(missing) > 0 && missing[0].time == time && missing[0].values[column] == points.Values[index] {
+						missing = missing[1:]
+					}
+				}
+				return nil
+			})
+		}
+		if len(missing) > 0 {
+			c.Fail(checkQueryResult, "sensor %q of %s lacks its value at time=%d; error=%v", stream.Name, describeRange(record), missing[0].time, err)
+			return
+		}
+	}
+	c.counts["sensor points read back"] += len(acknowledged) * len(s.streams)
 }
 
 // timeSlice is the time after which the Go runtime preempts a goroutine.

@@ -55,16 +55,7 @@ func (c *Cluster) requireWithin(timeout time.Duration, check string, describeUnm
 
 // checkRecovery waits for the end of the faults, and then checks that the cluster recovers unaided.
 func (c *Cluster) checkRecovery() {
-	c.waitUntilHealed()
-	c.Log("all faults have ended")
-	c.WaitUntilServing()
-	c.workload.isIngestStopped = true
-	c.requireWithin(progressTimeout, checkProgress, func() string {
-		if slices.ContainsFunc(c.workload.writes, func(write *clientWrite) bool { return !write.isComplete }) {
-			return "a write is pending"
-		}
-		return c.describeStalledStream(func(s *stream) bool { return s.answeredAt <= s.acknowledgedAt })
-	})
+	c.finishWrites()
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
 	if !c.GetState().Permits(cluster.FormatVersion5) { // No garbage is collected until then.
 		c.requireWithin(reclamationTimeout, checkReclamation, c.describeOutdatedCheckpoint)
@@ -76,13 +67,47 @@ func (c *Cluster) checkRecovery() {
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
 	c.checker.checkNamedSnapshots()
 	c.checker.checkUndoneStreams()
+	c.checkFinalRoots()
+	if c.workload.subscriber != nil {
+		c.requireWithin(progressTimeout, checkDelivery, c.workload.subscriber.describeDifference)
+	}
+}
+
+// ReadBackAndStop ends a run whose check of the reclamation would simulate minutes of an idle fleet. It checks only that no acknowledged write is lost.
+func (c *Cluster) ReadBackAndStop() {
+	c.finishWrites()
+	for deadline := c.Now() + progressTimeout; !c.CreateSnapshot(nil); c.Sleep(pollInterval) { // A snapshot flushes all ranges.
+		if c.Now() > deadline {
+			c.Fail(checkProgress, "no snapshot was created within %v", progressTimeout)
+		}
+	}
+	c.checkFinalRoots()
+	c.loop.Stop()
+}
+
+// finishWrites stops the producers once the cluster serves again after the faults, and waits for the results of their writes.
+func (c *Cluster) finishWrites() {
+	c.waitUntilHealed()
+	c.Log("all faults have ended")
+	c.WaitUntilServing()
+	c.workload.isIngestStopped = true
+	c.requireWithin(progressTimeout, checkProgress, func() string {
+		if slices.ContainsFunc(c.workload.writes, func(write *clientWrite) bool { return !write.isComplete }) {
+			return "a write is pending"
+		}
+		return c.describeStalledStream(func(s *stream) bool { return s.answeredAt <= s.acknowledgedAt })
+	})
+}
+
+// checkFinalRoots requires that all writes are flushed.
+func (c *Cluster) checkFinalRoots() {
 	for _, target := range c.workload.streams {
 		if err := target.history.CompleteRead(target.history.BeginRead(), c.checker.readRoot(target)); err != nil {
 			c.Fail(checkQueryResult, "the last root of stream %d: %v", target.index, err)
 		}
 	}
-	if c.workload.subscriber != nil {
-		c.requireWithin(progressTimeout, checkDelivery, c.workload.subscriber.describeDifference)
+	for _, producerSensors := range c.workload.sensors {
+		producerSensors.checkRoots(c)
 	}
 }
 

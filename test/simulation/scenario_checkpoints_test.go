@@ -88,7 +88,7 @@ func TestScenarioNodesShareCheckpoints(t *testing.T) {
 		if len(flushTimes) < settings.NodeCount || linkCount > len(flushTimes)/2 || longestDelay > maxDelay {
 			c.Fail(check, "%d flushes caused %d checkpoints, with a delay of up to %v", len(flushTimes), linkCount, longestDelay)
 		}
-		c.loop.Stop() // The check of the reclamation would simulate minutes of an idle fleet.
+		c.ReadBackAndStop()
 	})
 }
 

@@ -49,7 +49,7 @@ func TestScenarioJoiningNodesReceiveTheirShare(t *testing.T) {
 		if stall > maxStall {
 			c.Fail("a join hardly delays writes", "stall=%v, expected at most %v", stall, maxStall)
 		}
-		c.loop.Stop()
+		c.ReadBackAndStop()
 	}
 	runSeeds(t, *firstSeed, 1, func(uint64) Scenario { return Scenario{settings, script} }, map[string]int{})
 }

@@ -28,7 +28,7 @@ func runGroupScript(t *testing.T, script func(*Cluster)) {
 		c.WaitUntilServing()
 		c.waitUntilPlacementSettles()
 		script(c)
-		c.loop.Stop()
+		c.ReadBackAndStop()
 	}}
 	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, func(uint64) Scenario { return scenario }, map[string]int{})
 }

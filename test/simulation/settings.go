@@ -30,7 +30,7 @@ type Settings struct {
 	ProducerCount, StreamCount int
 	WriteInterval              time.Duration
 	MaxPendingWrites           int
-	// SensorCount is the number of further streams, which no check covers, in every write of a producer.
+	// SensorCount is the number of further streams, which only the final read-back covers, in every write of a producer.
 	SensorCount int
 	// Queue is the template for the producers' queues.
 	Queue producer.Config

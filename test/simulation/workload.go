@@ -139,7 +139,7 @@ func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *produ
 			submit(target, model.Mutation{Times: makeTimeSet(frames.Times), Value: uint32(frames.Values[column])})
 		}
 	}
-	w.sensors[producerIndex].addFrame(w.cluster, &write.queued)
+	w.sensors[producerIndex].addFrame(w.cluster, write)
 	if w.hotRowCount > 0 {
 		addFrames(sets[0], w.hotRowCount)
 	}
