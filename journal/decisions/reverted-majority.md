@@ -16,7 +16,7 @@ Both begin alike: the clients are idle, replica 2 is down, and the object store 
 | 3 | The nodes and both replicas crash | The same |
 | 4 | Replica 1 loses its disk | The same, and replica 0 gets the copy |
 
-`TestLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk` runs both in the simulation, with the real servers. After step 4, it compares every file of the three replicas,
+`TestKnownIssueLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk` runs both in the simulation, with the real servers. After step 4, it compares every file of the three replicas,
 every object, and the cluster state in the config store. They are equal byte for byte. No node or replica of step 2 has survived, and the coordinators never see a write.
 
 In A, one disk of three is lost. The guarantees then require that the takeover ends, and the test checks that it does, with every write. In B, the same

@@ -39,7 +39,7 @@ All runs had 6 nodes, 3 replicas, 3 coordinators and the generator on 4 cores of
 A wrong guess: the first collapse looked like the cost of the replay's retries. The profile showed that it was queries.
 
 A spill at every full buffer would be simpler than the present rule. But a backfill that is faster than the replay would then fill the journal of all nodes.
-So spills continue after an outage only for as long as it has lasted.
+So spills continue after an outage only for as long as it has lasted, and [later](../bugs/journal/spills-end-before-a-slow-replay.md) also while the replay gains.
 
 ## Result
 

@@ -11,7 +11,7 @@ import (
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestConfigStoreCommitsWithOneCoordinatorDownAndAnotherRestarted(t *testing.T) {
+func TestKnownIssueConfigStoreWaitsWithOneCoordinatorDownAndAnotherRestarted(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
 	c.waitUntilHealthy(coordinators...)
 	c.Apply(c.Kill, coordinators[0], coordinators[1])

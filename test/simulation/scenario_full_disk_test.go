@@ -180,7 +180,7 @@ func TestScenarioReplicaStartsOnAFullDiskWithoutASpaceReserve(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestScenarioFullDisksWithoutASpaceReserveAreFreed(t *testing.T) {
+func TestKnownIssueFullDisksWithoutASpaceReserveStayFull(t *testing.T) {
 	err := runWithoutSpaceReserve(func(c *Cluster) { waitUntilFreed(c, c.Replicas[0]) })
 	expectedfailure.RequireFailure(t, err, "has not freed its records")
 }

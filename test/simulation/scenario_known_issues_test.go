@@ -21,7 +21,7 @@ func blockBothLinks(first, second *Host, duration time.Duration) {
 	second.BlockLink(first, duration)
 }
 
-func TestScenarioTakeoverEndsWithOneReplicaDownAndAnotherRestarted(t *testing.T) {
+func TestKnownIssueTakeoverWaitsWithOneReplicaDownAndAnotherRestarted(t *testing.T) {
 	const check = "a running majority completes the takeover"
 	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) {
 		owner := c.FindOwner(c.workload.streams[0].rangeIndex)

@@ -9,7 +9,7 @@ import (
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestScenarioNarrowLinkBetweenRacksStaysWithinTheStallBound(t *testing.T) {
+func TestKnownIssueNarrowLinkBetweenRacksExceedsTheStallBound(t *testing.T) {
 	t.Parallel()
 	// In the first episode of episodeSeed, a rack has 0.6 times the needed bandwidth to another and to one client host. Half of the runs fail.
 	const episodeSeed, maxAttemptCount, check = 4526, 20, "a narrow link costs at most one takeover"

@@ -81,7 +81,7 @@ func TestScenarioSlowGroupShedsItsLoad(t *testing.T) {
 }
 
 // The evidence takes over 2 s, and the commit of each handoff then waits behind the backlog.
-func TestScenarioSlowGroupShedsItsLoadWithinASecond(t *testing.T) {
+func TestKnownIssueSlowGroupStallsWritesForSeconds(t *testing.T) {
 	t.Parallel()
 	const check = "a slow group costs at most a takeover"
 	expectedfailure.RequireFailure(t, findScriptViolation(makeGroupSettings(), func(c *Cluster) {
@@ -104,7 +104,7 @@ func TestScenarioGroupWithASlowMinorityKeepsItsRanges(t *testing.T) {
 }
 
 // The quota of one group lasts for less time than a flush takes. The others have room.
-func TestScenarioSmallQuotaOfOneGroupStallsNoWrites(t *testing.T) {
+func TestKnownIssueSmallQuotaOfOneGroupStallsWrites(t *testing.T) {
 	t.Parallel()
 	const check, duration, maxStall = "writes use the groups that have room", 30 * time.Second, 8 * time.Second
 	expectedfailure.RequireFailure(t, findScriptViolation(makeGroupSettings(), func(c *Cluster) {

@@ -80,7 +80,7 @@ func readDurableState(t *testing.T, c *Cluster) map[string][]byte {
 
 // Two histories leave the same bytes. In one, a single disk fails, so the takeover must end. In the other, a second
 // disk returns as a copy, so that takeover loses writes. See journal/decisions/reverted-majority.md.
-func TestLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk(t *testing.T) {
+func TestKnownIssueLostDiskAndACopyFromTheLastStartLookLikeOneLostDisk(t *testing.T) {
 	t.Parallel()
 	var copyDelay time.Duration
 	runHistory := func(writesAfterCopy bool) (state map[string][]byte, hasNewWrite bool, violation error) {

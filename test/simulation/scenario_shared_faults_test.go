@@ -113,7 +113,7 @@ func TestScenarioSealsEndWhileEveryOwnerIsLate(t *testing.T) {
 	})
 }
 
-func TestScenarioSaturatedHostsGetNoNodeSealed(t *testing.T) {
+func TestKnownIssueSaturatedHostsGetNodesSealed(t *testing.T) {
 	t.Parallel()
 	const check = "a delay that all owners share seals none"
 	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) {

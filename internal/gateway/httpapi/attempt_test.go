@@ -100,7 +100,7 @@ func TestAbandonedRequests(t *testing.T) {
 	t.Run("InvalidHeader", func(t *testing.T) { testInvalidAttemptHeaderIsRefused(t, server) })
 	t.Run("EndedRequest", func(t *testing.T) { testWriteOfAnEndedRequestIsNotSent(t, server) })
 	t.Run("ClosedConnection", func(t *testing.T) { testPausedNodeIgnoresTheRequestsOfClosedConnections(t, server) })
-	t.Run("LateRequestWithoutANumber", func(t *testing.T) { testLateRequestWithoutANumberIsANewWrite(t, server) })
+	t.Run("KnownIssueLateRequestWithoutANumber", func(t *testing.T) { testLateRequestWithoutANumberIsANewWrite(t, server) })
 	t.Run("NumberOutOfRange", func(t *testing.T) { testNumberFromAWrongClockStoresNothing(t, server) })
 	t.Run("EarlierRequest", func(t *testing.T) { testAbandonedRequestDoesNotFollowTheNextOne(t, server) })
 	t.Run("ReusedNumber", func(t *testing.T) { testReusedNumberWithOtherContentIsNotAcknowledged(t, server) })

@@ -99,7 +99,7 @@ func TestRewriteDelayOfASegmentRunsDuringEarlierRewrites(t *testing.T) {
 }
 
 // A replica with about 5% of a core copies records more slowly than they arrive.
-func TestReleasedRecordsLeaveTheLogWithinAMinuteIfCopiesAreSlowerThanWrites(t *testing.T) {
+func TestKnownIssueReleasedRecordsStayIfCopiesAreSlowerThanWrites(t *testing.T) {
 	// Half of the records stay unreleased, so their copies need 1.5 times the time in which they arrive.
 	const recordInterval, copyTimePerRecord = time.Second, 3 * time.Second
 	f, replicas := newFixture(t, 1)

@@ -26,7 +26,7 @@ func (s fullConfigStore) Update(ctx context.Context, decide cluster.Decision) (*
 	return nil, fmt.Errorf("the config store is full: %w", ctx.Err())
 }
 
-func TestReplicaRestartsWhileTheConfigStoreIsFull(t *testing.T) {
+func TestKnownIssueReplicaWaitsWhileTheConfigStoreIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, disk := &testGroup{t: t, state: cluster.NewState(1, 1)}, memfs.New()
 		require.NoError(t, g.openDisk(disk))

@@ -34,7 +34,7 @@ func TestFullDiskStoresCheckpointsThatExceedTheDefaultSpaceReserve(t *testing.T)
 	})
 }
 
-func TestFullDiskStoresACheckpointThatOutgrowsTheSpaceReserveAtOnce(t *testing.T) {
+func TestKnownIssueCheckpointOutgrowsTheSpaceReserveAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, replicas := startGroup(t)
 		r, state := replicas[0], g.Snapshot().Clone()

@@ -18,5 +18,5 @@ A [backoff](../../decisions/detector-backoff.md) has since replaced the budget a
 
 **Tests.** `internal/control/failure/seal_storm_test.go`, and `TestScenarioSealsEndWhileEveryOwnerIsLate`, which now allows 6 seals instead of 36, and none in its last 20 s.
 
-**Open.** A delay that all owners share still gets some sealed: `TestScenarioSaturatedHostsGetNoNodeSealed` is an expected failure. In eight simulated runs of 60 s, every owner
+**Open.** A delay that all owners share still gets some sealed: `TestKnownIssueSaturatedHostsGetNodesSealed` is an expected failure. In eight simulated runs of 60 s, every owner
 of 12 nodes ran for only 100 ms between pauses of up to 0.25, 1, 3 or 6 s. That caused 7 to 148 seals, and writes waited for at most 17 s.

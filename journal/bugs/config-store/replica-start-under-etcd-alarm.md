@@ -9,4 +9,4 @@
   A starting replica could instead make all of its peers refuse direct seals. Both leave the start token unchanged, so a clone could again vote with a disk that lacks
   acknowledged records, and neither gives a restore the transaction by which it identifies the disk's history. They would exchange a stall for a possible loss.
   The embedded etcd clears its own alarm.
-- **Test.** `TestReplicaRestartsWhileTheConfigStoreIsFull` is an expected failure.
+- **Test.** `TestKnownIssueReplicaWaitsWhileTheConfigStoreIsFull` is an expected failure.

@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **Symptom.** One coordinator is down, or two cannot reach each other. Another restarts with its intact disk. Flushes and takeovers stop until the first fault ends.
 - **Cause.** The member cannot tell its disk from an old copy.
-- **Test.** `TestConfigStoreCommitsWithOneCoordinatorDownAndAnotherRestarted` is an expected failure.
+- **Test.** `TestKnownIssueConfigStoreWaitsWithOneCoordinatorDownAndAnotherRestarted` is an expected failure.
 
 ## After a crash, no server can decide
 

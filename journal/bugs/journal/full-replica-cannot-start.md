@@ -20,6 +20,6 @@ An earlier release leaves no reserve, and a replica that has held no record for 
 - **Fix of the start:** a checkpoint that does not fit is deferred. The replica seals and serves reads, and writes no record before that checkpoint.
   The same holds for a running replica, which exited if the checkpoint after another member's replacement did not fit. A disk that needs a new ID, or follows a restore, must still have room.
 - **Tests:** `TestScenarioReplicaStartsOnAFullDiskWithoutASpaceReserve`, `TestReplicaThatStartsWithoutSpaceForItsCheckpointSealsAndStoresNoRecord`.
-- **Still open:** such a replica frees nothing until its disk has room for `checkpoint` and `freed`. `TestScenarioFullDisksWithoutASpaceReserveAreFreed` is an expected failure.
+- **Still open:** such a replica frees nothing until its disk has room for `checkpoint` and `freed`. `TestKnownIssueFullDisksWithoutASpaceReserveStayFull` is an expected failure.
   With no free block, something must be destroyed before anything is recorded. If that is a segment, a restore from the old checkpoint lacks its records, and a crash leaves a gap that
   no replica can explain. If it is the old checkpoint, a crash makes the disk count as lost, on all members at once. Both exchange a refusal of writes for a possible loss.

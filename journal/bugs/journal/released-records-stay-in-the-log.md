@@ -13,7 +13,7 @@
 - **Cost:** a record whose rewrite is late is written once more. No format changes.
 - **Still open:** reclamation no longer waits for rewrites, but with 24 busy loops the copies are too slow as well: one step of 64 MiB took 8 to 11 s.
   On a shared host, the oldest log file reached 68 to 75 s in seven runs, against 46 s without the busy loops.
-  `TestReleasedRecordsLeaveTheLogWithinAMinuteIfCopiesAreSlowerThanWrites` is an expected failure.
+  `TestKnownIssueReleasedRecordsStayIfCopiesAreSlowerThanWrites` is an expected failure.
 - **A second attempt:** copying after 30 s on every replica. Counting only files with records of the flushing node, the oldest reached 64 s after 150 s and was still rising,
   against 70 s without the change, in one run each. The copies are slower than the writes, so no delay bounds the age, and the change was dropped.
   Punching holes for the released entries would need no copy. It was not built.

@@ -3,7 +3,7 @@
 - **Found by:** the developers, as a documented limit. An independent tester (a model) showed it on real processes.
 - **Symptom:** replica C is down. Replica B and a node are killed, and start again. A majority runs, but the node's ranges stay unavailable until C returns.
 - **Cause:** B's disk may be old, so B abstains. The seal could not rule out that B and C had committed a record that A lacks.
-- **Test:** `TestScenarioTakeoverEndsWithOneReplicaDownAndAnotherRestarted` is an expected failure.
+- **Test:** `TestKnownIssueTakeoverWaitsWithOneReplicaDownAndAnotherRestarted` is an expected failure.
 
 ## An exclusion by the writer: built and undone
 
