@@ -94,6 +94,7 @@ func TestKnownIssueSlowGroupStallsWritesForSeconds(t *testing.T) {
 func TestScenarioGroupWithASlowMinorityKeepsItsRanges(t *testing.T) {
 	const duration = 10 * time.Second
 	runGroupScript(t, func(c *Cluster) {
+		c.waitUntilPlacementSettles() // The rates are measured in intervals of 10 s, so they can still move a range after the first wait.
 		before := c.GetState()
 		c.limitInput(c.Replicas[0], 0.6, duration)
 		c.Sleep(duration)
