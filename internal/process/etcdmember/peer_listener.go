@@ -93,6 +93,9 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		return nil, err
 	}
 	handler := s.histories.addProgressHeader(etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))
+	if !settings.IsNewCluster() { // Only a join sets that state.
+		handler = s.reportDiscardedDisk(member.Server, handler)
+	}
 	gate.open(guardPeerHandler(member.Server, donor{member.Server, s.DataDirectory, s.supervisor.getSite(), s.histories}.wrapHandler(handler)))
 	return member, nil
 }

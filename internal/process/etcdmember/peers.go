@@ -10,6 +10,10 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 const (
@@ -27,11 +31,27 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 		return nil, err
 	}
 	return servePeers(listener, s.supervisor.addPromotionsHeader(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(waitingStatus)
-		state := inspect()
-		state.Name, state.PeerURL = s.Name, s.getPeerURL()
-		_ = json.NewEncoder(writer).Encode(state)
+		s.writeDiskState(writer, inspect())
 	})), log.Writer()), nil
+}
+
+func (s *starter) writeDiskState(writer http.ResponseWriter, state diskState) {
+	writer.WriteHeader(waitingStatus)
+	state.Name, state.PeerURL = s.Name, s.getPeerURL()
+	_ = json.NewEncoder(writer).Encode(state)
+}
+
+// reportDiscardedDisk answers membersPath for a joining learner as before its start, until it has applied the entry that added it.
+// Before that it lists no member, which counts as no answer, or its former ID as a voter. If a voter restarted meanwhile, it would
+// wait for this learner, which waits for a leader. A learner has never voted, so no election needs its log.
+func (s *starter) reportDiscardedDisk(learner *etcdserver.EtcdServer, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == membersPath && !task.TryReceive(learner.ReadyNotify()) && learner.Cluster().Member(learner.MemberID()) == nil {
+			s.writeDiskState(writer, diskState{IsDamaged: true})
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // probePeers returns the state of every member, with disk for this one and nil for no answer. That includes the voters
