@@ -190,6 +190,21 @@ func (r *Resolver) hasEarlierUse(ctx context.Context, l layout, generation int, 
 	return generation == 0 && !r.isImport, nil
 }
 
+// skipLaterUses returns the first generation from the given one on whose streams were not created for a use of l after start.
+// A collector that has missed the use at start can have taken its generation before the backlog of this one arrives.
+func (r *Resolver) skipLaterUses(ctx context.Context, l layout, generation int, start int64) (int, error) {
+	for ; generation > 0; generation++ {
+		stored, err := r.lookUpStream(ctx, l.formatFirstName(generation))
+		if stored == nil {
+			return generation, err
+		}
+		if byCount, byTime := l.followsBoundary(stored.Tags[layoutStartTag], start); byCount || byTime {
+			break
+		}
+	}
+	return generation, nil
+}
+
 // resolveGenerations returns the period of each of layouts, which are those of a configuration that has applied since start.
 // A group with a parentGroup and without members is recorded only if it has had some.
 func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, layouts []layout, start int64) ([]period, error) {
@@ -199,6 +214,7 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
 	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), !hasHadMembers(history)
+	isSuperseded := r.histories[deviceName].Start > start
 	for index, current := range layouts {
 		var isRecorded bool
 		periods := history[current.group]
@@ -258,6 +274,11 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		}
 		if isUsed {
 			proposed[index].Generation, proposed[index].Boundary = proposed[index].Generation+1, layouts[index].formatBoundary(previous)
+		}
+		if isSuperseded {
+			if proposed[index].Generation, err = r.skipLaterUses(ctx, layouts[index], proposed[index].Generation, start); err != nil {
+				return nil, err
+			}
 		}
 	}
 	r.mutex.Lock()

@@ -307,6 +307,55 @@ func TestHistoryBeginsWithoutOrderedChannels(t *testing.T) {
 	}
 }
 
+// Five periods alternate between two layouts. The cluster is down from the second on, and a new collector that starts in the fourth reaches it first.
+func TestBacklogAvoidsTheGenerationOfALaterUse(t *testing.T) {
+	for kind, buildConfig := range orderedConfigBuilders {
+		for _, countStep := range []uint16{0, 1} {
+			catalog, description := newFakeCatalog(), fmt.Sprint(kind, ": countStep=", countStep)
+			buildPeriod := func(index int) *c37118.Config {
+				config := buildConfig([]string{"aa", "a"}[index%2])
+				config.Stations[0].ChangeCount = uint16(index) * countStep
+				return transmitConfig(t, c37118.TypeConfig3, config)
+			}
+			resolve := func(r *Resolver, index int) string {
+				return catalog.resolveFirstStream(t, r, buildPeriod(index), int64(100+100*index))
+			}
+			earlier, later := catalog.createResolver(), catalog.createResolver()
+			names := []string{resolve(earlier, 0)}
+			resolve(later, 3)
+			laterName := resolve(later, 4)
+			var starts []int64
+			for index := 1; index <= 4; index++ {
+				starts = append(starts, earlier.RecordConfig("site", buildPeriod(index), int64(100+100*index)))
+			}
+			for offset, start := range starts {
+				streams, err := earlier.ResolveStreams(t.Context(), series.Named("site"), buildPeriod(1+offset), c37118.TypeConfig3, start)
+				require.NoError(t, err)
+				_, _ = catalog.claimStreams(t.Context(), streams) // The first write creates them.
+				names = append(names, streams[2].Name)
+			}
+			require.NotContains(t, []string{names[0], names[2]}, laterName, description)
+			require.NotEqual(t, names[2], names[4], description)
+			for _, index := range []int{2, 4} {
+				require.Equal(t, names[index], resolve(NewImportResolver(catalog.describeStreams), index), description)
+			}
+			for _, r := range []*Resolver{earlier, later} {
+				resolve(r, 5)
+			}
+			next := resolve(later, 6)
+			require.NotContains(t, append(names, laterName), next, description)
+			require.Equal(t, next, resolve(earlier, 6), description)
+			t.Run("KnownIssueCollectorsDisagree", func(t *testing.T) {
+				var err error
+				if laterName != names[4] {
+					err = fmt.Errorf("one period is in both %s and %s", laterName, names[4])
+				}
+				expectedfailure.RequireFailure(t, err, "one period is in both")
+			})
+		}
+	}
+}
+
 // A collector that has received the station before continues its streams, so one that has not must agree.
 func TestHistoryBeginsWithoutAStation(t *testing.T) {
 	for _, ordered := range []string{"XX", "aa"} {
