@@ -5,6 +5,7 @@ import os
 import pathlib
 import runpy
 import signal
+import uuid
 from collections.abc import Iterator
 from typing import Any
 
@@ -175,6 +176,26 @@ def test_pushdown_among_many_streams(client: phasordb.Client, name: str, row_cou
             assert opened.streams["name"].to_pylist() == names
             assert opened.scan_with_polars().filter(name=names[-1]).collect()["value"].to_list() == [len(names) - 1]
     assert sum(row_counts) == len(selections)
+
+
+def test_tables_have_one_name_for_each_spelling(client: phasordb.Client, name: str) -> None:
+    stored = f"{name}/f@{uuid.uuid4()}"
+    spelled = stored[:-36] + stored[-36:].upper()
+    client.write_frame(pd.DataFrame({spelled: [59.1]}, TIMES[:1]))
+    connection = duckdb.connect()
+    for names in [spelled], [spelled, stored]:
+        with client.open_tables(stream=names, width="1min") as opened:
+            opened.register_in_duckdb(connection)
+            for query in "name, value FROM points", "name, min FROM windows":
+                assert connection.sql(f"SELECT {query} JOIN streams USING (name)").fetchall() == [(stored, 59.1)]
+
+
+def test_wide_frame_refuses_two_spellings(client: phasordb.Client, name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("phasordb._client.MAX_JOINED_STREAMS", 1)
+    stream_id = uuid.uuid4()
+    client.write_frame(pd.DataFrame({f"{name}@{stream_id}": [1.0]}, TIMES[:1]))
+    with pytest.raises(ValueError, match="another name of a selected stream"):
+        client.read_frame(stream=[f"{name}@{stream_id}", f"{name}@{str(stream_id).upper()}"])
 
 
 def test_queries_fail_after_the_release(client: phasordb.Client, name: str, expected: pd.DataFrame) -> None:

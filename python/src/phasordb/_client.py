@@ -172,6 +172,8 @@ class Client:
         if texts.keys() <= ARRAY_PARAMETERS and (names is None or len(names) > MAX_JOINED_STREAMS):
             if (table := self._read_arrays(texts)) and names:
                 self._require_streams(table, texts.get("snapshot"))
+                if repeated := set(names).difference(table["name"].to_pylist()):
+                    raise ValueError(f"stream={min(repeated)!r} is another name of a selected stream; pass only one")
             if table:
                 return join_arrays(table, names)
         return index_by_time(self.query_arrow("join", **texts))

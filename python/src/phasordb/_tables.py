@@ -141,6 +141,10 @@ class Tables:
         self._parameters: dict[str, object] = {"exclude_status": "auto", **format_parameters(parameters)}
         if not self._parameters.keys() & set(SELECTION_PARAMETERS):
             self._parameters["prefix"] = ""
+        names = cast(list[str], self._parameters.get("stream", []))
+        if any("@" in name for name in names):  # Points have the name of the request, and streams the stored one.
+            stored = client.query_arrow("streams", stream=names, snapshot=self._parameters.get("snapshot"))
+            self._parameters["stream"] = list(dict.fromkeys(stored["name"].to_pylist()))
         # This scan resolves times such as now-1h, and the anchor of the windows, once for all queries.
         self._scan = client.query_json(
             "scans", **self._parameters | {"width": self._width, "partition_rows": MAX_PARTITION_ROWS}
