@@ -29,4 +29,5 @@ func TestPlacementKeyDoesNotShowTheKindOfAStream(t *testing.T) {
 	assert.False(t, isBitField(series.Named("Flags Hill::load")))
 	assert.Equal(t, 360.0, FromStream(series.Named("north::VA Angle")).GetFullTurn())
 	assert.True(t, isBitField(series.Named("north::Flags")))
+	assert.True(t, isBitField(series.Stream{Name: "north::V/alarms/sag", Tags: map[string]string{"kind": "alarm"}}))
 }

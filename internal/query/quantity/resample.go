@@ -84,7 +84,7 @@ func (q *Quantity) isRectangularPart() bool {
 // isBitField reports whether a value between two samples of stream has no meaning.
 func isBitField(stream series.Stream) bool {
 	if kind := stream.Tags["kind"]; kind != "" {
-		return slices.Contains([]string{"status", "digital", "boolean", "time_quality"}, kind)
+		return slices.Contains([]string{"status", "digital", "boolean", "time_quality", "alarm"}, kind)
 	}
 	return stream.Tags["unit"] == "" && textformat.IsBitFieldName(statusname.GetLastPart(stream))
 }
