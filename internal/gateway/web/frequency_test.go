@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
@@ -124,4 +125,26 @@ func checkFrequencyBounds(page *tab, connection *client.Client) {
 	page.openFragment("frequency?prefix=bounds/" + formatBounds(start, end))
 	page.waitForText("#frequency-tiles strong", `\n0\.0(0[89]|1)\d* Hz\n59\.95 Hz\n60\.06 Hz$`)
 	page.waitForText("#frequency .summary", "from 2020-09-13 12:26:42 to 2020-09-13 12:36:40 UTC")
+}
+
+func TestFrequencyOmitsDerivedStreams(t *testing.T) {
+	findChromium(t)
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+	connection := connectClient(t, cluster.URL(), client.Options{})
+	for prefix, kind := range map[string]string{"collected/": "frequency", "imported/": ""} {
+		measured, derived := series.Named(prefix+"f"), series.Named(prefix+"deviation")
+		measured.Tags, derived.Tags = map[string]string{"unit": "Hz"}, map[string]string{"unit": "Hz", "rule": "deviation"}
+		if kind != "" {
+			measured.Tags["kind"] = kind
+		}
+		writePoints(t, connection, measured, []int64{firstTime}, []float64{50})
+		writePoints(t, connection, derived, []int64{firstTime}, []float64{2})
+	}
+	for fields, expected := range map[string]string{
+		"prefix=collected/":                       `(?s)omits 1 stream that a rule.*Latest median\s+50 Hz`,
+		"prefix=imported/":                        `(?s)includes 1 stream that a rule.*Latest median\s+26 Hz`,
+		"prefix=collected/&tags=rule%3Ddeviation": `(?s)Latest median\s+2 Hz`,
+	} {
+		openTab(t, cluster.URL()+"/#frequency?start=2020-09-13T12:26:39Z&end=2020-09-13T12:26:41Z&"+fields).waitForText("#frequency", expected)
+	}
 }

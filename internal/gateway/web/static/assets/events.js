@@ -90,7 +90,7 @@ const indexEvents = (events) => new Map([...Map.groupBy(events, ({ start }) => s
 /** @type {(fields: Fields, signal: AbortSignal) => Promise<Outcome>} */
 async function loadEvents(fields, signal) {
   const threshold = parseThreshold(fields);
-  const { selection, streamCount, interval, isLive } = await resolveSelection(fields, signal);
+  const { selection, streamCount, interval, isLive, selectionWarnings } = await resolveSelection(fields, signal);
   const search = { selection, interval, base: fields.relative_to };
   const [{ events, warningMessages }, unitWarnings] = await Promise.all([
     fetchEvents(search, { [fields.side]: threshold }, signal), warnOfOtherUnits(selection, signal),
@@ -105,7 +105,7 @@ async function loadEvents(fields, signal) {
   renderEvents(search, eventsByKey, chosenKey ?? newestKey, placeholder);
   return {
     summary: `${formatCount(events.length, "event")} in ${formatCount(streamCount, "stream")} ${describeInterval(interval)}`,
-    warnings: [...isMissing ? ["The chosen event is not in this result. It can have left the interval."] : [], ...unitWarnings, ...warningMessages],
+    warnings: [...isMissing ? ["The chosen event is not in this result. It can have left the interval."] : [], ...selectionWarnings, ...unitWarnings, ...warningMessages],
     liveDelayMs: isLive ? LIVE_DELAY_MS : undefined,
   };
 }

@@ -4,6 +4,7 @@
 /** @import {Interval} from "./time.js" */
 import { describeError, encodeParameters, isRetryable } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatCount } from "./format.js";
 import { fetchStreams } from "./queries.js";
 import { getRefreshDelayMs } from "./refresh.js";
 import { MILLISECOND, SECOND, formatTime, getNow, parseDuration, parseTime, roundDown } from "./time.js";
@@ -159,18 +160,38 @@ function completeStart({ end }, { start }) {
 }
 
 /**
+ * Removes the derived streams from a selection that also has measured ones. No condition selects the streams
+ * without the tag rule, so that succeeds only if exactly the measured ones have the tag kind.
+ * @param {{prefix: string, tag: string[]}} selection
+ * @param {AbortSignal} signal
+ */
+async function selectMeasuredStreams(selection, signal) {
+  /** @param {string[]} conditions */
+  const listMatches = (...conditions) => fetchStreams({ ...selection, tag: [...selection.tag, ...conditions], limit: 1 }, signal);
+  const [all, { match_count: derivedCount }] = await Promise.all([listMatches(), listMatches("rule!=")]);
+  if (derivedCount === 0 || derivedCount >= all.match_count) return { ...all, selection, warnings: [] };
+  const [measured, both] = await Promise.all([listMatches("kind!="), listMatches("kind!=", "rule!=")]);
+  const subject = `${formatCount(derivedCount, "stream")} that a rule has computed`;
+  if (both.match_count > 0 || measured.match_count !== all.match_count - derivedCount) {
+    return { ...all, selection, warnings: [`The result includes ${subject}. To omit those, add a tag that only the sensors' own streams have.`] };
+  }
+  return { ...measured, selection: { ...selection, tag: [...selection.tag, "kind!="] }, warnings: [`The result omits ${subject}. The tag rule=NAME selects those.`] };
+}
+
+/**
  * Returns the streams and the interval of the fields prefix, tags, start and end.
  * @param {Fields} fields
  * @param {AbortSignal} signal
- * @returns {Promise<{selection: Parameters, streamCount: number, unit: string, interval: Interval, isLive: boolean}>} unit is that of the first stream.
+ * @returns {Promise<{selection: Parameters, streamCount: number, unit: string, interval: Interval, isLive: boolean, selectionWarnings: string[]}>}
+ * unit is that of the first stream.
  */
 export async function resolveSelection({ prefix, tags, start, end }, signal) {
-  const selection = { prefix, tag: tags.split(",").map((tag) => tag.trim()).filter(Boolean) };
-  const { match_count: streamCount, streams } = await fetchStreams({ ...selection, limit: 1 }, signal);
+  const tag = tags.split(",").map((condition) => condition.trim()).filter(Boolean);
+  const { selection, match_count: streamCount, streams, warnings: selectionWarnings } = await selectMeasuredStreams({ prefix, tag }, signal);
   if (streamCount === 0) throw new Error(`No stream has the prefix "${prefix}" and the tags "${tags}".`);
   const interval = { start: parseTime(start), end: parseTime(end) }; // The reply has synchronized the clock.
   if (interval.start >= interval.end) throw new Error(`The start, ${formatTime(interval.start)}, is not before the end, ${formatTime(interval.end)}.`);
-  return { selection, streamCount, unit: streams[0].tags?.unit ?? "", interval, isLive: /^now/i.test(end) || interval.end > getNow() };
+  return { selection, streamCount, unit: streams[0].tags?.unit ?? "", interval, isLive: /^now/i.test(end) || interval.end > getNow(), selectionWarnings };
 }
 
 /** @param {bigint | string} time */

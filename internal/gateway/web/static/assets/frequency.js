@@ -37,7 +37,7 @@ export function createFrequencyView() {
 
   /** @type {(fields: Fields, signal: AbortSignal) => Promise<Outcome>} */
   const load = async (fields, signal) => {
-    const { selection, streamCount, unit, interval, isLive } = await resolveSelection(fields, signal);
+    const { selection, streamCount, unit, interval, isLive, selectionWarnings } = await resolveSelection(fields, signal);
     const { windows, width, warnings, activeCount, latest } = await fetchMedians({ selection, signal }, streamCount, interval);
     // Windows that are narrower than the sample period have empty ones between them.
     const maxDistance = 1.5 * Math.max(Number(width), estimatePeriod(windows.map(({ start }) => start)).period);
@@ -55,7 +55,7 @@ export function createFrequencyView() {
     updateChildren(getElement("frequency-tiles"), createTiles(trace, latest, unit));
     return {
       summary: `${formatCount(streamCount, "stream")} ${describeInterval(view)}, in windows of ${formatDuration(trace.width)}`,
-      warnings, liveDelayMs: isLive ? LIVE_DELAY_MS : undefined,
+      warnings: [...selectionWarnings, ...warnings], liveDelayMs: isLive ? LIVE_DELAY_MS : undefined,
     };
   };
   const fleetView = new FleetView("frequency", load);

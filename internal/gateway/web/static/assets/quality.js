@@ -29,7 +29,7 @@ export const createQualityView = () => new FleetView("quality", loadQuality);
 
 /** @type {(fields: Fields, signal: AbortSignal) => Promise<Outcome>} */
 async function loadQuality(fields, signal) {
-  const { selection, streamCount, interval: requested, isLive } = await resolveSelection(fields, signal);
+  const { selection, streamCount, interval: requested, isLive, selectionWarnings } = await resolveSelection(fields, signal);
   // Every stream lacks the frames of the future, and those that are on their way.
   const interval = intersectIntervals({ start: requested.start, end: getNow() - MAX_FRAME_DELAY }, requested);
   if (getSpan(interval) === 0n) throw new Error(`The start must be over ${formatDuration(MAX_FRAME_DELAY)} ago, because newer frames can be on their way.`);
@@ -75,7 +75,7 @@ async function loadQuality(fields, signal) {
   return {
     summary: `${formatInteger(reply.streams.length)} of ${formatCount(streamCount, "stream")} had a problem ${describeInterval(interval)}` +
       (uncheckedCount ? `, and ${formatInteger(uncheckedCount)} could not be fully checked` : ""),
-    warnings: reply.warningMessages, liveDelayMs: isLive ? LIVE_DELAY_MS : undefined,
+    warnings: [...selectionWarnings, ...reply.warningMessages], liveDelayMs: isLive ? LIVE_DELAY_MS : undefined,
   };
 }
 
