@@ -118,6 +118,7 @@ func (r *Replayer) Prioritize(index uint32) {
 
 // listPending returns the ranges to replay: awaited ones first, failed ones last. The others
 // take turns, because a segment is freed only when all of its ranges have advanced past it.
+// So do the awaited ones, because one that keeps spilling never ends.
 func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -138,7 +139,9 @@ func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 			others = append(others, record)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b *cluster.Range) int { return cmp.Compare(r.lastSteps[a.Index], r.lastSteps[b.Index]) })
+	compareLastSteps := func(a, b *cluster.Range) int { return cmp.Compare(r.lastSteps[a.Index], r.lastSteps[b.Index]) }
+	slices.SortStableFunc(awaited, compareLastSteps)
+	slices.SortStableFunc(others, compareLastSteps)
 	return slices.Concat(awaited, others, failed)
 }
 

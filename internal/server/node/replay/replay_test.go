@@ -40,3 +40,21 @@ func TestReplayStepHasABoundedRangeCountAndBeginsWithAwaitedRanges(t *testing.T)
 		})
 	}
 }
+
+// Each range stays pending, as one does that keeps spilling, and a step has room for only one.
+func TestAwaitedRangesTakeTurns(t *testing.T) {
+	const rangeCount, owner = 3, 1
+	state := cluster.NewState(1, rangeCount)
+	r := New(Config{Scheduler: task.System, JournalID: owner})
+	for index := range state.Ranges {
+		state.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Owner: owner, Pending: []cluster.Slice{{}}}
+		r.Prioritize(uint32(index))
+	}
+	for step := range 2 * rangeCount {
+		actual := r.listPending(state)[0].Index
+		if expected := uint32(step % rangeCount); actual != expected {
+			t.Fatalf("step %d begins with range %d, expected %d", step, actual, expected)
+		}
+		r.lastSteps[actual] = step + 1
+	}
+}
