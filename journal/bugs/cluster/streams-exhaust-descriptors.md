@@ -18,5 +18,8 @@ Each deletion has its own streams, so many at once still exceed that share: with
 `TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors`, `TestGatewaysGetAFurtherSixteenthOfTheDescriptors`.
 
 **Open.** Each HTTP deletion has its own `Writer`, so concurrent ones can exceed that sixteenth. An independent tester (a model) sent 72, 24 at a time, to three nodes with 512 descriptors and 400 other producers.
-In two runs, 3 and 4 lost their connections, and 0 and 23 had no reply after 30 s. `TestConcurrentHTTPDeletionsSucceedWhileClientsHoldAllOfTheirDescriptors` is an expected failure.
+In two runs, 3 and 4 lost their connections, and 0 and 23 had no reply after 30 s. `TestKnownIssueDeletionsAtDescriptorLimit` is an expected failure.
 An attempt queued the deletions beyond each node's part of the sixteenth. None then timed out, but 1 and 4 of 234 still lost their connections, and a run with TLS on busy processors refused 15 of 72. It was dropped.
+
+Shared writers were considered next, and not built, because they cannot pass that test either: its 384 streams and 128 requests are all 512 descriptors, and the node keeps an eighth for itself.
+Some requests must therefore wait in the accept queue, and so would the health checks and the writers behind them, which the limiter exists to admit.

@@ -14,3 +14,5 @@
 An atomic preference would need a transaction across ranges and one snapshot for a whole query, and the store has neither. `TestKnownIssuePreferencesOfTwoRangesMixRuns` shows it.
 
 **Test.** `TestEachStepOfAPreferenceKeepsFramesWhole`.
+
+**A second look** built nothing. Repeating a query that has overlapped a step would not help: ranges stay at different steps between their commits, and after a failed preference until it is repeated.
