@@ -214,7 +214,6 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 	r.mutex.Lock()
 	history := r.histories[deviceName].Periods
 	startTime, isNewDevice := cmp.Or(start, r.histories[deviceName].FirstTime), !hasHadMembers(history)
-	isSuperseded := r.histories[deviceName].Start > start
 	for index, current := range layouts {
 		var isRecorded bool
 		periods := history[current.group]
@@ -275,6 +274,9 @@ func (r *Resolver) resolveGenerations(ctx context.Context, deviceName string, la
 		if isUsed {
 			proposed[index].Generation, proposed[index].Boundary = proposed[index].Generation+1, layouts[index].formatBoundary(previous)
 		}
+		r.mutex.Lock()
+		isSuperseded := r.histories[deviceName].Start > start // That can have changed while the lookups have waited for the cluster.
+		r.mutex.Unlock()
 		if isSuperseded {
 			if proposed[index].Generation, err = r.skipLaterUses(ctx, layouts[index], proposed[index].Generation, start); err != nil {
 				return nil, err

@@ -1,6 +1,7 @@
 package naming
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -324,12 +325,16 @@ func TestBacklogAvoidsTheGenerationOfALaterUse(t *testing.T) {
 			names := []string{resolve(earlier, 0)}
 			resolve(later, 3)
 			laterName := resolve(later, 4)
-			var starts []int64
+			recordPeriod := func(index int) int64 { return earlier.RecordConfig("site", buildPeriod(index), int64(100+100*index)) }
+			starts := []int64{0, recordPeriod(1), recordPeriod(2)}
 			for index := 1; index <= 4; index++ {
-				starts = append(starts, earlier.RecordConfig("site", buildPeriod(index), int64(100+100*index)))
-			}
-			for offset, start := range starts {
-				streams, err := earlier.ResolveStreams(t.Context(), series.Named("site"), buildPeriod(1+offset), c37118.TypeConfig3, start)
+				earlier.claimStreams = func(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
+					if index == 2 && len(starts) == 3 { // The later periods begin while this lookup waits for the cluster.
+						starts = append(starts, recordPeriod(3), recordPeriod(4))
+					}
+					return catalog.claimStreams(ctx, streams)
+				}
+				streams, err := earlier.ResolveStreams(t.Context(), series.Named("site"), buildPeriod(index), c37118.TypeConfig3, starts[index])
 				require.NoError(t, err)
 				_, _ = catalog.claimStreams(t.Context(), streams) // The first write creates them.
 				names = append(names, streams[2].Name)

@@ -8,6 +8,8 @@
 
 **Fix.** A configuration that the collector has since seen replaced skips each generation whose tag `layout_start` follows it, by both its time and its CFGCNT. The present configuration skips none, because a clock that was ahead would then separate two collectors.
 
+**Failed attempt.** The first version decided before its lookups whether the configuration was replaced. Its test passed, but the tester's script did not: the first lookup begins while that configuration is the present one, and waits for the end of the outage.
+
 **Cost.** One lookup for each returning layout of a backlog.
 
 **What remains.** The second return is in the streams of both collectors, which agree again at the next change (W76). If the older one adopted generation 1 for it, the first return would have the higher generation, which every import and new collector would select for later frames.
