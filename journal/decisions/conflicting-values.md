@@ -78,6 +78,7 @@ and costs each session 8 bytes for each point. The session now pauses between ro
 
 - All versions of one time share a leaf. The server cannot refuse a version without reading, and must not drop one, so only the producers bound their number. A test stores 24,576.
   On a real node, 1 million versions took 2.8 s to flush and raised its peak memory to 0.7 GB, and 3 million took 34 s and 1.6 GB. Both read back.
+  A profile found no quadratic step: the tree alone flushed 0.25, 1 and 3 million in 0.7, 3.0 and 11.8 s on busy cores. A bound needs a format in which a time can span leaves.
 - A session forwards nothing during a round of reads, so a backlog during an outage of the object store can stop it.
 
 ## Tests

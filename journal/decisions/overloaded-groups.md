@@ -48,6 +48,9 @@ A quota is full because flushes or replays are slow, and a move adds to both, so
 | Stalled nodes accepted a third to two thirds of their load, and placement weighs the accepted rates | The rates of a node that is behind do not fall |
 | A coordinator sealed two nodes for commits of 214 and 490 ms, 2 s after its restart, when its sustained rates were still zero | It uses the peak rates, and assumes a backlog on every node |
 
+A later attempt removed every pause between flushes and the host's queue. The stall of the simulated group with a small quota fell only from 28.7 to 28.4 s, because its quota lasts for less than one flush.
+Shedding only to groups that are almost empty was not built. With equal quotas, one group is that much fuller only if its replays are slow, and a move takes those along.
+
 ## Replays on the slow replica
 
 Rewrites for readers had up to two thirds of the processors, and no admission. They now take half of a processor while the replica's own round trips are 100 ms late.

@@ -85,7 +85,8 @@ One HTTP/2 connection for the seals was rejected without a measurement: tails of
 - Every coordinator receives every tail from every replica. Dividing the journals among the coordinators would need their liveness, and plans that do not conflict.
 - With `grid` on machines, the backlog reached the nodes within a second of the routes, and then waited for replicas that rewrites had saturated.
 - The loss of a rack on machines stalled for 1.4 to 3.7 s in four cases, after its routes. In the worst, one replica sent 47 to 85 MB/s of replays to 40 nodes, and three nodes refused ranges, as they do after 3 s without marks.
-  At 2 MB/s for each connection, six responses of 1 MiB hold back a read of marks for 3 s. Marks therefore have their own connection now. That cause is inferred, and the gain was not measured.
+  At 2 MB/s for each connection, six responses of 1 MiB hold back a read of marks for 3 s. Marks therefore have their own connection now. That cause is inferred.
+  On one host, proxies limited the responses on each connection to 1 MB/s, and a second node was killed 5 s into the replay of the first. With one connection, writes stalled for 15 and 30 s. With two, they stalled for 0.19 and 0.14 s.
 - In `fleet-crash`, the decision took 1 ms, the commit ended at 10, the marks at 23, and the last resent write at 42. A pause is detected after 127 ms, so a stall of 100 ms needs a shorter limit on silence.
 
 These figures precede the changes of the previous section.

@@ -56,6 +56,9 @@ Queries, a snapshot and undos at the start of the catch-up, and two HTTP subscri
 
 `TestScenarioRandomFaultsAfterSpills` once stalled with replay steps of one byte. That did not recur in 80 seeds, nor in 24 that all had such steps, so its cause is unknown.
 
+The time of the first spill in an outage follows the node's first flush, which is at a random time from 30 to 300 s. With 2.4 M points/s and 2 GiB of buffers, it was 176 and 244 s in two runs.
+The buffers reach 60% only after about 235 s, so a test of that load must wait longer than that.
+
 Each spill closes a segment. With buffers of 96 KiB for 256 streams, 13 segments used 300 KiB of the quota for 36 KB of writes.
 
 ## Related changes
