@@ -1,6 +1,7 @@
 package tableimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -44,7 +45,10 @@ var (
 	// zoneRemarkPattern matches a title such as "All times are in EST".
 	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are(?: in)?|in)\b(.*)`)
 	// zoneTitlePattern matches a title such as "Recorded in Central Time".
-	zoneTitlePattern      = regexp.MustCompile(`(?i)\b(?:local|eastern|central|mountain|pacific|standard|daylight|summer) time\b`)
+	zoneTitlePattern = regexp.MustCompile(`(?i)\b(?:local|eastern|central|mountain|pacific|standard|daylight|summer) time\b`)
+	// zoneCellPattern matches a whole cell that is an offset, a common abbreviation, or has the form of an IANA name.
+	zoneCellPattern = regexp.MustCompile(`^(?:[-+]\d\d?:(?:00|30|45)|(?:UTC|GMT)(?: ?[-+]\d\d?(?::?\d\d)?)?|Z|[ECMP][SD]T|[CEW]ES?T|MES?Z|(?:A[CEW]|NZ|[BIJK])[SD]T|` +
+		`(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/[\w/+-]+)$`)
 	bracketedWordsPattern = regexp.MustCompile(`[(\[]\pL[\pL ]*[)\]]`)
 )
 
@@ -189,7 +193,34 @@ func (p *timeParser) detectZone(sample sample) (err error) {
 				"pass --time-zone, for example America/Chicago, UTC-6 or UTC", row.line, word, text)
 		}
 	}
-	return unknownWordError
+	return cmp.Or(unknownWordError, sample.checkZoneColumns())
+}
+
+// checkZoneColumns refuses a column that has only time zones, unless all are UTC. Without a label, those can be the zones of the times or of the sites.
+func (s sample) checkZoneColumns() error {
+	for index := range s.data[0].cells {
+		example := ""
+		for _, row := range s.data {
+			cell := row.cell(index)
+			if isMissing(cell) || !isTimeLike(row.cell(s.timeIndex)) {
+				continue
+			}
+			if !zoneCellPattern.MatchString(cell) {
+				example = ""
+				break
+			}
+			if example == "" {
+				if location, err := parseZone(cell); err != nil || !isUTC(location) {
+					example = cell
+				}
+			}
+		}
+		if example != "" {
+			return fmt.Errorf("column %d (%.64q) can have the time zones of the times, such as %.64q; name it \"Time zone\", or pass --time-zone, for example UTC",
+				index+1, s.header.cell(index), example)
+		}
+	}
+	return nil
 }
 
 // selectRowZone applies the cell of row in the column of zones, if there is one.

@@ -192,3 +192,19 @@ func TestColumnOfAMAndPMIsAppliedOrRefused(t *testing.T) {
 	checkPoints(t, shifts, Options{KeyColumns: []string{"Shift"}}, "PM/a -3.6e+06:1")
 	checkPoints(t, "t,Shift,a|2024-01-31T11:00:00Z,PM,1", Options{}, "a -3.6e+06:1")
 }
+
+func TestColumnOfZonesWithAnotherNameIsRefused(t *testing.T) {
+	for _, name := range []string{"Offset", "Zone", ""} {
+		for _, cell := range []string{"+13:00", "-03:30", "UTC-05:00", "GMT+8", "America/Chicago", "CEST"} {
+			text := "t," + name + ",a|@0," + cell + ",1"
+			checkError(t, text, Options{}, "can have the time zones")
+			checkPoints(t, text, Options{Location: time.UTC}, "a 0:1")
+			checkPoints(t, "Time (UTC),"+name+",a|@0,"+cell+",1", Options{}, "a 0:1")
+		}
+	}
+	checkError(t, "t,Zone,a|@0,GMT,1|@1,BST,2", Options{IsWide: true}, "can have the time zones")
+	for _, cell := range []string{"UTC", "+00:00", "North/Feeder", "-01:17", "Central"} {
+		checkPoints(t, "t,Zone,a|@0,"+cell+",1", Options{}, "a 0:1")
+	}
+	checkPoints(t, "t,Code,a|@0,EST,1|@1,OK,2", Options{IsWide: true}, "a 0:1 1000:2")
+}
