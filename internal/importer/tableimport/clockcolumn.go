@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
@@ -13,7 +14,9 @@ var (
 	durationWordPattern  = regexp.MustCompile(`(?i)duration|elapsed|delay|latency|drift|since start|^interval$|(?:^|\PL)(?:up|run)[ _]?time`)
 	timeOfDayWordPattern = regexp.MustCompile(`(?i)clock|start|begin|of.?day`)
 	meridiemPattern      = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
-	meridiemNamePattern  = regexp.MustCompile(`(?i)^(?:|[ap]m|tt|.*(?:a\.?m\PL*p\.?m|meridi[ae]).*)$`)
+	meridiemNamePattern  = regexp.MustCompile(`(?i)^(?:|[ap]m|tt|a\.?m\PL*p\.?m\.?|meridi(?:em|an))$`)
+	// hourPattern finds the hour of a date, and its own AM or PM.
+	hourPattern = regexp.MustCompile(`(?i)[ T](\d\d?):[\d:.,]+(?: ([AP])M)?`)
 	// twelveHourPattern matches a date that ends with a time of day to which AM or PM can apply.
 	twelveHourPattern = regexp.MustCompile(`[ T](?:0?[1-9]|1[0-2]):[\d:.,]+$`)
 )
@@ -61,7 +64,9 @@ func isTimeOfDayName(name string) bool {
 // selectMeridiemColumn finds the column that has AM or PM for times without those: the nearest one after the time of day, or else before it.
 // With a name such as "Shift", it can also describe times of a 24-hour clock.
 func (p *timeParser) selectMeridiemColumn(sample sample, first row, options Options) error {
-	isTwelveHourTime := func(row row) bool { return twelveHourPattern.MatchString(p.joinDateCells(row)) }
+	if !hourPattern.MatchString(p.joinDateCells(first)) {
+		return nil
+	}
 	for offset := range first.cells {
 		index := (max(p.index, p.clockIndex) + offset) % len(first.cells)
 		if !meridiemPattern.MatchString(sample.findFirstCell(index)) || slices.ContainsFunc(sample.data, func(row row) bool {
@@ -70,15 +75,40 @@ func (p *timeParser) selectMeridiemColumn(sample sample, first row, options Opti
 			continue
 		}
 		name := cleanName(sample.header.cell(index))
-		if meridiemNamePattern.MatchString(name) {
-			p.meridiemIndex = index
-			return nil
+		if slices.Contains(options.Exclude, name) || slices.Contains(options.KeyColumns, name) {
+			continue
 		}
-		hasOtherTime := slices.ContainsFunc(sample.data, func(row row) bool { return textformat.IsDate(row.cell(p.index)) && !isTwelveHourTime(row) })
-		if !hasOtherTime && !slices.Contains(options.Exclude, name) && !slices.Contains(options.KeyColumns, name) {
+		hasTwelveHourClock := !slices.ContainsFunc(sample.data, func(row row) bool {
+			text := p.joinDateCells(row)
+			return textformat.IsDate(text) && hourPattern.MatchString(text) && !twelveHourPattern.MatchString(text)
+		})
+		if meridiemNamePattern.MatchString(name) {
+			p.meridiemIndex, p.hasTwelveHourClock = index, hasTwelveHourClock
+			return nil
+		} else if hasTwelveHourClock {
 			return fmt.Errorf("line %d: column %q has only AM and PM; name it AM/PM if those belong to the times, and otherwise pass it to --exclude or --key-column",
 				first.line, name)
 		}
 	}
 	return nil
+}
+
+// applyMeridiem returns the date text with cell, which has AM or PM, unless its time of day is complete.
+func (p *timeParser) applyMeridiem(text, cell string) (string, error) {
+	match := hourPattern.FindStringSubmatch(text)
+	if match == nil {
+		return text, nil
+	}
+	if !meridiemPattern.MatchString(cell) {
+		return "", fmt.Errorf("the time %.64q has %.64q in column %d, expected AM or PM", text, cell, p.meridiemIndex+1)
+	}
+	letter := strings.ToUpper(cell[:1])
+	if p.hasTwelveHourClock && twelveHourPattern.MatchString(text) {
+		return text + " " + letter + "M", nil
+	}
+	hour, _ := strconv.Atoi(match[1])
+	if isAfternoon := strings.EqualFold(match[2], "P") || match[2] == "" && hour >= 12; isAfternoon != (letter == "P") {
+		return "", fmt.Errorf("the time %.64q contradicts %q in column %d; correct the times, or pass that column to --exclude or --key-column", text, cell, p.meridiemIndex+1)
+	}
+	return text, nil
 }

@@ -29,6 +29,8 @@ type timeParser struct {
 	zoneCell   string // The cell of that column that gave dates.Location.
 	// meridiemIndex is the column with AM or PM for the time of day, or -1.
 	meridiemIndex int
+	// hasTwelveHourClock is set if that column completes the times. It must otherwise agree with them.
+	hasTwelveHourClock bool
 	// usesFileZone is set if neither an option nor the times themselves state the zone.
 	usesFileZone bool
 
@@ -134,12 +136,10 @@ func (p *timeParser) parse(row row) (timestamp int64, err error) {
 		return p.dates.LocalizeTimestamp(timestamp + int64(fraction))
 	}
 	text := p.joinDateCells(row)
-	if p.meridiemIndex >= 0 && twelveHourPattern.MatchString(text) {
-		cell := row.cell(p.meridiemIndex)
-		if !meridiemPattern.MatchString(cell) {
-			return 0, fmt.Errorf("the time %.64q has %.64q in column %d, expected AM or PM", text, cell, p.meridiemIndex+1)
+	if p.meridiemIndex >= 0 {
+		if text, err = p.applyMeridiem(text, row.cell(p.meridiemIndex)); err != nil {
+			return 0, err
 		}
-		text += " " + strings.ToUpper(cell[:1]) + "M"
 	}
 	return p.dates.ParseWithFraction(text, fraction)
 }

@@ -1,6 +1,7 @@
 package tableimport
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -207,4 +208,17 @@ func TestColumnOfZonesWithAnotherNameIsRefused(t *testing.T) {
 		checkPoints(t, "t,Zone,a|@0,"+cell+",1", Options{}, "a 0:1")
 	}
 	checkPoints(t, "t,Code,a|@0,EST,1|@1,OK,2", Options{IsWide: true}, "a 0:1 1000:2")
+}
+
+func TestColumnOfAMAndPMChangesOnlyTimesOfATwelveHourClock(t *testing.T) {
+	const shifts = "t,AM/PM,a|2024-01-31 12:00,AM,1|2024-01-31 13:00,PM,2"
+	checkPoints(t, shifts, Options{Exclude: []string{"AM/PM"}}, "a 0:1 3.6e+06:2")
+	checkPoints(t, shifts, Options{KeyColumns: []string{"AM/PM"}}, "AM/a 0:1 PM/a 3.6e+06:2")
+	checkPoints(t, "Date,AM/PM,a|2024-01-31,AM,1|2024-01-31,PM,2", Options{KeyColumns: []string{"AM/PM"}}, "AM/a -4.32e+07:1 PM/a -4.32e+07:2")
+	actual, err := readAll(expandFile("Date,AM/PM,a|2024-01-31,AM,1|2024-01-31,PM,2|2024-02-01,AM,3|2024-02-01,PM,4"), Options{})
+	require.True(t, err != nil || strings.Contains(actual, "PM/a"), "actual=%q", actual)
+	for _, text := range []string{shifts, "t,AM/PM,a|2024-01-31 01:00:00-05:00,PM,1", "t,AM/PM,a|2024-01-31 00:30:00,PM,1", "t,AM/PM,a|2024-01-31 1:00 AM,PM,1"} {
+		checkError(t, text, Options{}, "contradicts")
+	}
+	checkError(t, "Time UTC,Local AM/PM,a|2024-01-31 01:00,PM,1", Options{}, "has only AM and PM")
 }

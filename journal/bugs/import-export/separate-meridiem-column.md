@@ -8,6 +8,9 @@
 
 **Fix.** A column that has only AM and PM completes the times if its name is empty or says so. With another name, such as `Shift`, the file is refused, unless its times show a 24-hour clock or a flag names the column. The check for GPS time applies without `--time-origin`.
 
+**A regression of the first version.** An independent model tester showed that it applied any column whose name contains `AM/PM` to a 24-hour clock, even with `--exclude`, and consumed it beside dates without a time of day.
+The flags now come first, only an exact name counts, and a time that is complete without the column must agree with it.
+
 **Not changed.** Dates in a column `GPS Time` stay UTC, which is what the clocks of PMUs show.
 
-**Tests.** `TestColumnOfAMAndPMIsAppliedOrRefused` and `TestStatedFormOfTimesIsAppliedOrRefused`.
+**Tests.** `TestColumnOfAMAndPMIsAppliedOrRefused`, `TestColumnOfAMAndPMChangesOnlyTimesOfATwelveHourClock` and `TestStatedFormOfTimesIsAppliedOrRefused`.
