@@ -89,10 +89,7 @@ type lostEnds struct {
 func listLostEnds(damages []client.Damage, now time.Time) lostEnds {
 	lost := lostEnds{map[series.StreamID]int64{}, map[uint32]int64{}}
 	for _, damage := range damages {
-		end := widenInterval(damage.Interval, maxTolerance).End
-		if end == series.EndOfTime {
-			end = now.UnixNano()
-		}
+		end := min(widenInterval(damage.Interval, maxTolerance).End, now.UnixNano()) // A later end would also keep the filler of live samples.
 		if id := damage.Stream.ID; id == (series.StreamID{}) {
 			lost.byRange[damage.Range] = end
 		} else if previous, exists := lost.byStream[id]; !exists || end > previous {

@@ -19,6 +19,8 @@ The listing omits the ranges whose metadata list is damaged, because a lost obje
 **Cost.** One listing of the derived streams for each damaged range. Later deletions and flags before the end of the damage no longer reach those streams, until the tag is removed.
 A stream with over 27 inputs has only their hash, so any repair tags it.
 
-**What remains.** `Client.Verify` sets no tag, and the command only warns if it cannot (L34).
+**A regression of the first version.** An independent model tester repaired a leaf whose device had a clock 10 years ahead. The tag got that time, so no later flag reached the derived stream. It is now at most the present (`TestRepairKeepsNoDerivedPointsOfTheFuture`).
+
+**What remains.** Derived points in the future are deleted. `Client.Verify` sets no tag, and the command only warns if it cannot (L34).
 
 **Tests.** `TestRepairOfALeafKeepsDerivedPoints`, which was the expected failure and now runs the command, and `TestRepairOfALostObjectProtectsDerivedPoints`.
