@@ -10,6 +10,8 @@ import (
 )
 
 func getSocketOption(t *testing.T, c *Conn, option int) int {
+	c.socket.descriptorMutex.RLock()
+	defer c.socket.descriptorMutex.RUnlock()
 	value, err := unix.GetsockoptInt(c.socket.descriptor, unix.SOL_SOCKET, option)
 	require.NoError(t, err)
 	return value
