@@ -249,8 +249,42 @@ That outage was longer than in the earlier runs: 20 s from the first loss of pow
 | Nodes are ready | 4.7 | 5.5 | 7.3 |
 | The former journals are sealed, by each coordinator | 8.3 | 9.4 | |
 | Their ranges are reassigned | | | 10.8 |
-| The writes of the outage are acknowledged | 11 to 12 | 14 to 20 | 24 |
+| The writes of the outage are acknowledged | 11 to 12 | 14 to 20 | 23 |
 | Nodes have confirmed the object store | 26.5 | 27.2 | 29.7 |
 
 After the loss of the site, the last plan came 1.6 s after the first seal. A surviving host then had at most 5% of idle time for 10 s, with 38% in the kernel and 14% taken by other tenants.
 The generators, with 76 clients each, sent up to 7.3 s late, which the stalls include. 44 healthy nodes of 8 hosts were sealed. The dialing side abandoned about 4,500 TLS handshakes then, and 14,000 after the start.
+
+### Both again, at `ba33e12e`
+
+The machines were new. This build also [reads less from etcd](../bugs/cluster/each-seal-raises-the-cost-of-the-next.md) in a series of seals, returns their ranges to restarted nodes, and replays several slices in one step.
+One run of each does not separate those changes, nor them from the machines. Both runs were read back without a lost, doubled or wrong point.
+
+The 256 nodes had the same seed and faults. Writes stalled for 2.5 s without a fault, 1.3 s for a host, 5.1 s for the site, and **37.1 s** for the outage of 20 s.
+After the loss of the site, 3 healthy nodes were sealed instead of 44. After the start, none was for 70 s. One coordinator answered only 6.6 s after the start, and the others must wait for all.
+The seals then took 1.4 s instead of over 3 s, and six plans sufficed. The writes of the outage were acknowledged by 23.5 s, and the backlog ended at 30 s.
+
+`grid-sites`, seed 7202, had 57.8 G points. Times are in seconds. The percentiles of writes are medians over the intervals of 100 ms.
+
+| Phase | Limit | 50% | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A write before the faults | One commit: 0.01 to 0.07 | 0.039 | 0.066 | 1.09 | Not isolated. No node was sealed, and one host lost 48% of its CPU time |
+| A write in the 10 s after the loss of the site | About 0.5 | 0.090 | 0.134 | 1.71 | The takeovers. The partition itself takes over 1 s to apply |
+| A write while a replica and a coordinator restart | The round trips: 0.05 | 0.088 | 0.138 | 2.80 | Every commit of its group needs the restarted replica |
+| A write after the loss of a host | About 0.5 | 0.074 | 0.111 | 1.86 | Its detection and takeover |
+| Site: its 32 journals are released | Not in the stall | 26 | 36 | 41 | |
+| A write while the site returns | One commit | 0.065 | 0.096 | 1.15 | |
+| A write in the last 200 s | One commit | 0.039 | 0.066 | 1.69 | Two healthy nodes were sealed; six in the whole load |
+
+| Each machine of the surviving site | Busy, with its tunnel: before; during the loss | Taken by other tenants |
+| --- | --- | --- |
+| 16 hosts of 4 cores | 33%; 54%, at most 64 | 13%, at most 48 |
+| 8 replicas of 6 cores | 31%; 30%, and 6 to 8% waiting for the disk | 15%, at most 49 |
+
+The journals gave up their second copy 8 s after the loss. The returned store was synchronized after 183 s.
+
+### What stands in the way at that commit
+
+1. **Pauses of single machines.** Without a fault, the slowest write took 0.2 to 1.7 s in each 10 s, although the hosts were a third busy. A takeover under this load costs about as much.
+2. **With a site lost, a group of six has no spare member,** so a restart of a replica is a stall.
+3. **With 256 nodes, a backlog saturates the hosts and the generators.** Over a third of a host's time is then in the kernel and the tunnel.
