@@ -109,6 +109,13 @@ func (r *Replayer) isPending(record *cluster.Range) bool {
 	return record.Owner == r.config.JournalID && len(record.Pending) > 0
 }
 
+// hasInheritedSlice and hasSpilledSlice require a pending slice.
+func hasInheritedSlice(record *cluster.Range) bool { return record.Pending[0].Epoch != record.Epoch }
+
+func hasSpilledSlice(record *cluster.Range) bool {
+	return record.Pending[len(record.Pending)-1].Epoch == record.Epoch
+}
+
 // Prioritize moves a range that a query waits for to the front.
 func (r *Replayer) Prioritize(index uint32) {
 	r.mutex.Lock()
@@ -138,6 +145,15 @@ func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 		default:
 			others = append(others, record)
 		}
+	}
+	// A range keeps spilling while any other has inherited slices, so its reader waits for those too.
+	if slices.ContainsFunc(awaited, hasSpilledSlice) {
+		for _, record := range others {
+			if hasInheritedSlice(record) {
+				awaited = append(awaited, record)
+			}
+		}
+		others = slices.DeleteFunc(others, hasInheritedSlice)
 	}
 	compareLastSteps := func(a, b *cluster.Range) int { return cmp.Compare(r.lastSteps[a.Index], r.lastSteps[b.Index]) }
 	slices.SortStableFunc(awaited, compareLastSteps)
@@ -291,7 +307,7 @@ func (r *Replayer) readRange(
 		}
 		update, blocks = writebuffer.Update{Base: record, Deltas: read.deltas, PrecedingSliceCount: index, Sequence: last}, read.blocks
 	}
-	if record.Pending[0].Epoch != record.Epoch && r.config.OnRead != nil {
+	if hasInheritedSlice(record) && r.config.OnRead != nil {
 		r.config.OnRead(record, blocks)
 	}
 	return update, nil
@@ -314,8 +330,7 @@ func (r *Replayer) readSlice(
 	})
 	// A wait during the read would look like a slow replica.
 	err = errors.Join(err, read.err, admission.Charge(ctx, admission.Flush, cost))
-	isInherited := record.Pending[0].Epoch != record.Epoch // The node has the marks of its own records.
-	if err == nil && isInherited && !replayedMarks.IsEmpty() {
+	if err == nil && hasInheritedSlice(record) && !replayedMarks.IsEmpty() { // The node has the marks of its own records.
 		err = r.config.AddMarks(ctx, record, replayedMarks)
 	}
 	return last, err == nil && (last > record.Flushed.Sequence || last >= record.Pending[0].End), err

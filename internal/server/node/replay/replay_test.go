@@ -58,3 +58,22 @@ func TestAwaitedRangesTakeTurns(t *testing.T) {
 		r.lastSteps[actual] = step + 1
 	}
 }
+
+func TestReaderOfASpilledRangeAlsoAwaitsTheInheritedSlicesOfOthers(t *testing.T) {
+	const owner, spilledEpoch, inheritedEpoch = 1, 2, 1
+	state := cluster.NewState(1, 4)
+	for index, epoch := range []uint64{spilledEpoch, spilledEpoch, spilledEpoch, inheritedEpoch} {
+		state.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: spilledEpoch, Owner: owner, Pending: []cluster.Slice{{Epoch: epoch}}}
+	}
+	r := New(Config{Scheduler: task.System, JournalID: owner})
+	r.Prioritize(1)
+	r.Prioritize(2)
+	r.lastSteps[1], r.lastSteps[2] = 1, 2
+	var actual []uint32
+	for _, record := range r.listPending(state) {
+		actual = append(actual, record.Index)
+	}
+	if expected := []uint32{3, 1, 2, 0}; !slices.Equal(actual, expected) {
+		t.Fatalf("the order of the ranges is %v, expected %v", actual, expected)
+	}
+}
