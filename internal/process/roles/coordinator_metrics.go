@@ -43,21 +43,25 @@ func (t *takeoverTimer) recordStart(id cluster.JournalID) {
 
 // measureTakeovers observes the state, so that it includes the takeovers that other coordinators commit.
 func (t *takeoverTimer) measureTakeovers(ctx context.Context, store *configstore.Store) {
-	previous, rangeCounts := store.Snapshot(), cluster.RangeCounts{}
-	rangeCounts.ApplyChanges(nil, previous)
+	observeState := t.newStateObserver()
 	store.Follow(ctx, func(state *cluster.State) {
-		hasSameRevision := func(a, b *cluster.Journal) bool { return a.Revision == b.Revision }
-		// Each transfer rewrites a journal.
-		if !maps.EqualFunc(previous.Journals, state.Journals, hasSameRevision) {
-			formerOwners := findSealedOwners(state, rangeCounts)
-			rangeCounts.ApplyChanges(previous, state)
-			if len(state.ListOpenJournals()) < len(state.Journals) {
-				t.observeChange(previous, state, formerOwners, findSealedOwners(state, rangeCounts))
-				task.System.Sleep(ctx, takeoverSampleDelay)
-			}
-			previous = state
+		if observeState(state) {
+			task.System.Sleep(ctx, takeoverSampleDelay)
 		}
 	})
+}
+
+// newStateObserver returns a function that takes the states of one history. It reports whether a takeover runs, or has just ended.
+func (t *takeoverTimer) newStateObserver() func(*cluster.State) bool {
+	var previous *cluster.State
+	rangeCounts := cluster.RangeCounts{}
+	return func(state *cluster.State) bool {
+		formerOwners := findSealedOwners(state, rangeCounts)
+		rangeCounts.ApplyChanges(previous, state)
+		t.observeChange(previous, state, formerOwners, findSealedOwners(state, rangeCounts))
+		previous = state
+		return len(formerOwners) > 0
+	}
 }
 
 // observeChange takes the owners that are not open in state, before and after the change.
