@@ -16,6 +16,7 @@ func TestKnownIssueAmbiguousFiles(t *testing.T) {
 	for name, test := range map[string]struct{ content, expected, actual string }{
 		"gap.cff":         {combineRecord(editConfig("1\n1000,3", "0\n0,2"), gapSamples), " 4.8e+06:", " 505032.704:"},
 		"hexadecimal.csv": {"time,word\n2024-02-01T12:00:00Z,800\n", ":2048", ":800"},
+		"seconds.csv":     {"time,Second,a\n2024-02-01 12:00,30,1\n", " 30000:1", " 0:30"},
 		// The export had the secondary value 120, and the tag scale=600 in its metadata file.
 		"saved.csv": {"time,VA\n2024-02-01T12:00:00Z,120\n", ":72000", ":120"},
 	} {

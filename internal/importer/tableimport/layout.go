@@ -91,7 +91,7 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	if err := result.selectKeys(survey, options); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(result.checkColumns(options), result.checkPossibleExport(survey, options)); err != nil {
+	if err := cmp.Or(result.checkColumns(options), result.checkPossibleExport(survey, options), result.checkUnusedTimeParts(options)); err != nil {
 		return nil, err
 	}
 	result.selectUnitColumn()

@@ -73,11 +73,8 @@ func detectSubsecond(sample sample, parser timeParser, options Options) (*Subsec
 		return &result, err
 	}
 	rows := parser.parseRows(sample.data)
-	for _, row := range rows {
-		isLeapSecond := strings.Contains(parser.joinDateCells(row.row), ":60")
-		if row.time%int64(time.Second) != 0 && !isLeapSecond {
-			return nil, nil
-		}
+	if !parser.hasWholeSeconds(rows) {
+		return nil, nil
 	}
 	for _, column := range sample.listColumns(options.Exclude) {
 		unit := findFractionUnit(column.Name)

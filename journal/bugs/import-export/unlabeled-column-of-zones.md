@@ -10,6 +10,6 @@
 
 **Cost.** Such a file in UTC needs `--time-zone UTC`.
 
-**Not changed.** Numbers such as `-5` or `-0500` are values. The tester also saw that `Date,Hour,Minute` with one row a day is stored at midnight, and that `SOC,FRACSEC` at 1 Hz omits the fraction. Those columns become streams.
+**Not changed.** Numbers such as `-5` or `-0500` are values. The tester also saw [parts of the time that became streams](time-parts-imported-as-streams.md).
 
 **Test.** `TestColumnOfZonesWithAnotherNameIsRefused`.
