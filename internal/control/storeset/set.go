@@ -97,7 +97,8 @@ func (s *Set) SelectFirst(ctx context.Context, knownDigests []string) error {
 			return failure // Without one, the check of the contents refuses the store.
 		}
 	}
-	if len(candidates) > 1 {
+	// Another node can have listed the stores since state, and copied the checkpoint.
+	if len(candidates) > 1 && len(s.configStore.Snapshot().Stores.Stores) == 0 {
 		return fmt.Errorf("%w: %q and %q; start the nodes once with only the one that they used last", ErrAmbiguous, candidates[0].Name, candidates[1].Name)
 	}
 	s.first = append(candidates, s.first)[0]
