@@ -386,35 +386,99 @@ func TestKnownIssueFlushedRecordsStayWhileAStoreIsAbsent(t *testing.T) {
 	}), "the flushed records remain")
 }
 
-// No checkpoint has advanced the checkpointed revision since the store left, so the journals have every write, but not the undo.
-func TestScenarioRestoreFromAnAbsentStoreReportsTheLossOfAnUndo(t *testing.T) {
+func makeUndoLossSettings() Settings {
 	settings := MakeDefaultSettings()
 	settings.Sites.HasSecondStore, settings.RangeCount, settings.StreamCount, settings.Node.FlushInterval = true, 4, 4, time.Hour
-	runScript(t, settings, func(c *Cluster) {
-		absent, lost := c.SiteStores[0], c.SiteStores[1]
-		c.WaitForStore(lost, cluster.StoreSynchronized)
-		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
-			u.waitForWrite(ctx, u.submitWrite(u.addPoints))
-			u.deleteStream(ctx, 1)
-			_, err := callUntilAnswered(ctx, u, (*nodeService).createSnapshot, &pb.CreateSnapshotRequest{Name: "flush"})
-			c.requireNoError(err)
-			u.scheduler.Sleep(ctx, time.Second)
-			c.InterruptStore(absent, time.Minute, false, listNodeHosts(c)...)
-			for c.getStoreState(absent) != cluster.StoreAbsent {
-				u.scheduler.Sleep(ctx, pollInterval)
-			}
-			return u.undoDeletion(ctx, 1)
-		})
-		c.isRestoring = true
-		crashAllNodes(c)
-		c.LoseConfigStore(0)
-		c.Sleep(50 * time.Millisecond)
-		lost.Empty()
-		lost.isDamaged, c.Bucket = true, absent.Bucket
-		c.InterruptStore(absent, 0, false, listNodeHosts(c)...)
+	return settings
+}
+
+// loseConfigStoreAfterUndo undoes a flushed deletion after beforeUndo, and then at once crashes the nodes and loses the config store.
+// It returns the roots from before the undo.
+func loseConfigStoreAfterUndo(c *Cluster, beforeUndo func(*undoClient, context.Context)) (formerRoots [][]byte) {
+	c.WaitForStore(c.SiteStores[1], cluster.StoreSynchronized)
+	c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+		u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+		u.deleteStream(ctx, 1)
+		_, err := callUntilAnswered(ctx, u, (*nodeService).createSnapshot, &pb.CreateSnapshotRequest{Name: "flush"})
+		c.requireNoError(err)
+		u.scheduler.Sleep(ctx, time.Second)
+		beforeUndo(u, ctx)
+		formerRoots = c.GetState().ListRoots()
+		return u.undoDeletion(ctx, 1)
+	})
+	if slices.EqualFunc(formerRoots, c.GetState().ListRoots(), slices.Equal) {
+		c.Fail("an undo changes a root", "all are equal")
+	}
+	c.isRestoring = true
+	crashAllNodes(c)
+	c.LoseConfigStore(0)
+	return formerRoots
+}
+
+// loseOnlyStoreWithUndo leaves only a store that was absent during an undo. It calls atFailure when the config store is lost.
+func loseOnlyStoreWithUndo(c *Cluster, atFailure func()) (formerRoots [][]byte) {
+	absent, lost := c.SiteStores[0], c.SiteStores[1]
+	formerRoots = loseConfigStoreAfterUndo(c, func(u *undoClient, ctx context.Context) {
+		c.InterruptStore(absent, time.Minute, false, listNodeHosts(c)...)
+		for c.getStoreState(absent) != cluster.StoreAbsent {
+			u.scheduler.Sleep(ctx, pollInterval)
+		}
+	})
+	atFailure()
+	c.Sleep(50 * time.Millisecond)
+	lost.Empty()
+	lost.isDamaged, c.Bucket = true, absent.Bucket
+	c.InterruptStore(absent, 0, false, listNodeHosts(c)...)
+	return formerRoots
+}
+
+// No checkpoint has advanced the checkpointed revision since the store left, so the journals have every write, but not the undo.
+func TestScenarioRestoreFromAnAbsentStoreReportsTheLossOfAnUndo(t *testing.T) {
+	runScript(t, makeUndoLossSettings(), func(c *Cluster) {
+		loseOnlyStoreWithUndo(c, func() {})
 		requireRefusedRestore(c, "undos")
 		c.loop.Stop()
 	})
+}
+
+func TestKnownIssueRestoreDoesNotReportTheLossOfAnUndo(t *testing.T) {
+	t.Parallel()
+	for name, loseUndo := range map[string]func(*Cluster) (formerRoots [][]byte){
+		"stopped replicas": func(c *Cluster) [][]byte {
+			return loseOnlyStoreWithUndo(c, func() {
+				for _, replica := range c.Replicas {
+					replica.Crash(100 * time.Millisecond)
+				}
+			})
+		},
+		"reverted stores": func(c *Cluster) [][]byte {
+			var copies []*remotestore.Bucket
+			formerRoots := loseConfigStoreAfterUndo(c, func(*undoClient, context.Context) {
+				for _, store := range c.SiteStores {
+					copies = append(copies, store.Clone())
+				}
+			})
+			c.Sleep(50 * time.Millisecond)
+			for index, store := range c.SiteStores {
+				store.isDamaged, store.Objects = true, copies[index].Objects
+			}
+			return formerRoots
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const maxSeedCount = 32 // The schedule decides whether a checkpoint follows the undo in time.
+			expectedfailure.RequireIntermittentFailure(t, maxSeedCount, func(attempt int) error {
+				return findSeedViolation(makeUndoLossSettings(), *firstSeed+uint64(attempt), func(c *Cluster) {
+					formerRoots := loseUndo(c)
+					c.Sleep(time.Second)
+					if c.Restore(replacingRestore, time.Minute) == nil && slices.EqualFunc(formerRoots, c.GetState().ListRoots(), slices.Equal) {
+						c.Fail("a restore reports the loss of an undo", "it succeeded without a report")
+					}
+					c.loop.Stop()
+				})
+			}, "it succeeded without a report")
+		})
+	}
 }
 
 // The other two replicas have space for the whole outage.

@@ -19,6 +19,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/delegation"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func requireCode(t *testing.T, expected series.Code, err error) {
@@ -202,4 +203,17 @@ func TestEachDamagedByteOfAManifestIsDataLoss(t *testing.T) {
 		require.NoError(t, objects.Put(ctx, FormatManifestName(id), damaged))
 		requireCode(t, series.CodeDataLoss, new(RetainedRoots).Update(ctx, objects, c.Snapshot()))
 	}
+}
+
+// The name has the expiry that the HTTP API computes on a node whose clock is slow by clockError.
+func TestKnownIssueSlowClockPlansAnExpiredScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lifetime, clockError = 6 * time.Hour, 7 * time.Hour
+		c := newFakeCluster()
+		id := c.createSnapshot(t, series.FormatScanSnapshotName(time.Now().Add(lifetime-clockError), 1, "token:analyst"))
+		go c.service.DeleteAbandoned(t.Context(), journalA, func(context.Context) (int64, error) { return time.Now().UnixNano(), nil })
+		time.Sleep(time.Second)
+		_, err := c.service.LoadRoots(t.Context(), id)
+		expectedfailure.RequireFailure(t, err, "does not exist, or was deleted")
+	})
 }

@@ -157,19 +157,26 @@ func newFixture(t *testing.T, createVolume func() objectstore.Store, isReturning
 
 // flushRanges adds a stream to each range, in an object of its own, and saves a checkpoint.
 func (f *fixture) flushRanges() {
-	for index, record := range f.Snapshot().Ranges {
-		f.flushCount++
-		var buffer memtable.Buffer
-		stream := series.Named(fmt.Sprint("stream", f.flushCount))
-		buffer.Describe(stream)
-		buffer.Append([]int64{1, 2, 3}, []float64{4, 5, 6})
-		roots, err := tree.NewSerialStore(task.System, f.Stores).Flush(f.t.Context(), gc.FormatObjectPrefix(1, uint64(f.flushCount)), []tree.RangeUpdate{{
-			RangeState: tree.RangeState{Root: record.Root, Deltas: map[series.StreamID][]memtable.Delta{stream.ID: {buffer.Take()}}}, Range: uint32(index),
-		}})
-		require.NoError(f.t, err)
-		f.changeState(func(state *cluster.State) { state.Ranges[index] = &cluster.Range{Index: uint32(index), Root: roots[0]} })
+	for index := range f.Snapshot().Ranges {
+		f.uploadFlush(index)()
 	}
 	require.NoError(f.t, f.saveCheckpoint())
+}
+
+// uploadFlush stores and checks the object of a new stream in the range index.
+func (f *fixture) uploadFlush(index int) (commitFlush func()) {
+	f.flushCount++
+	var buffer memtable.Buffer
+	stream := series.Named(fmt.Sprint("stream", f.flushCount))
+	buffer.Describe(stream)
+	buffer.Append([]int64{1, 2, 3}, []float64{4, 5, 6})
+	roots, err := tree.NewSerialStore(task.System, f.Stores).Flush(f.t.Context(), gc.FormatObjectPrefix(1, uint64(f.flushCount)), []tree.RangeUpdate{{
+		RangeState: tree.RangeState{Root: f.Snapshot().Ranges[index].Root, Deltas: map[series.StreamID][]memtable.Delta{stream.ID: {buffer.Take()}}}, Range: uint32(index),
+	}})
+	require.NoError(f.t, err)
+	return func() {
+		f.changeState(func(state *cluster.State) { state.Ranges[index] = &cluster.Range{Index: uint32(index), Root: roots[0]} })
+	}
 }
 
 func (f *fixture) saveCheckpoint() error {

@@ -14,9 +14,11 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestMain(m *testing.M) {
@@ -284,4 +286,26 @@ func TestJoinRefusesAHeadOfUnknownLineageWithoutACommonChain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The upload and its check precede the join's membership, and the commit follows the copier's read of the roots.
+func TestKnownIssueJoinMissesAFlushThatWasCheckedBeforeItsFirstProgress(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f, _ := newFixture(t, createMemoryVolume, true)
+		f.CopyBytesPerSecond = requestCostBytes
+		_, err := f.Update(t.Context(), cluster.BeginJoin(f.getStore("target")))
+		require.NoError(t, err)
+		original := f.target.getVolume()
+		f.target.setVolume(createMemoryVolume())
+		commitFlush := f.uploadFlush(0)
+		f.target.setVolume(original)
+		f.startJoins()
+		f.waitForTarget(cluster.Store.HasJoinProgress)
+		time.Sleep(markerInterval / 2)
+		require.Equal(t, cluster.StoreJoining, f.getStore("target").State)
+		commitFlush()
+		f.waitForTarget(cluster.Store.IsSelfSufficient)
+		require.NoError(t, f.findDamage(f.source, f.Snapshot()))
+		expectedfailure.RequireFailure(t, f.findDamage(f.target, f.Snapshot()), gc.FormatObjectPrefix(1, uint64(f.flushCount)))
+	})
 }

@@ -13,4 +13,4 @@ But no journal has an undo or a preference, and its own checkpoint does not adva
 
 **Cost.** Such a restore needs `--accept-data-loss` also if the journals have everything. It already did after the first checkpoint of the absence.
 
-**Limit.** Only a state that has the undo can show its loss. If all replicas stop too, before their periodic checkpoint of 5 s, none has. A store that is reverted to just before the undo, within the same 10 s, is not noticed either.
+**Limit.** Only a state that has the undo can show its loss. If all replicas stop too, before their periodic checkpoint of 5 s, none has. A store that is reverted to just before the undo, within the same 10 s, is not noticed either. That is known issue L52.

@@ -12,4 +12,4 @@
 
 **Cost.** Of several awaited ranges that do not fit in one step, the first ends later.
 
-**Limit.** A range for which nothing waits still gets no step while awaited ones fill all steps.
+**Limit.** A range for which nothing waits still gets no step while awaited ones fill all steps. That is known issue S141, and now applies only to ranges without an inherited slice.

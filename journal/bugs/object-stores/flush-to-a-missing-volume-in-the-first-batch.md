@@ -14,4 +14,4 @@ The periodic check now excludes the store itself. It had left that to the copier
 
 **Cost.** One transaction and one call to each node for each join. The status shows 1 B before the first batch ends.
 
-**Limit.** A flush that was checked on the wrong volume before that record, and commits only after the volume has returned and the copier has read the roots, is still missed. So is one by a node of 0.5.0.
+**Limit.** A flush that was checked on the wrong volume before that record, and commits only after the volume has returned and the copier has read the roots, is still missed. So is one by a node of 0.5.0. That is known issue L51.

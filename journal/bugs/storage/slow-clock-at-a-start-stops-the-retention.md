@@ -14,4 +14,4 @@ Undo records use the later of the two, as they expire without a retention. A sca
 
 **Cost.** Setting a retention while all clocks are fast now deletes early on running nodes too. It did so only after their restart, although the documents always said that it trusts the clocks.
 
-**Not fixed.** A node whose clock is slow by more than a scan's lifetime plans scans that have already expired. They fail with an error.
+**Not fixed.** A node whose clock is slow by more than a scan's lifetime plans scans that have already expired. They fail with an error. That is known issue S142.

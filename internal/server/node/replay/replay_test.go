@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestReplayStepHasABoundedRangeCountAndBeginsWithAwaitedRanges(t *testing.T) {
@@ -76,4 +78,24 @@ func TestReaderOfASpilledRangeAlsoAwaitsTheInheritedSlicesOfOthers(t *testing.T)
 	if expected := []uint32{3, 1, 2, 0}; !slices.Equal(actual, expected) {
 		t.Fatalf("the order of the ranges is %v, expected %v", actual, expected)
 	}
+}
+
+// Each range stays pending, as one does that keeps spilling, and a step has room for only one.
+func TestKnownIssueAwaitedRangesStarveAnotherSpilledRange(t *testing.T) {
+	const owner, stepCount, unawaitedIndex = 1, 100, 2
+	state := cluster.NewState(1, unawaitedIndex+1)
+	for index := range state.Ranges {
+		state.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Owner: owner, Pending: []cluster.Slice{{Epoch: 1}}}
+	}
+	r := New(Config{Scheduler: task.System, JournalID: owner})
+	r.Prioritize(0)
+	r.Prioritize(1)
+	for step := range stepCount {
+		r.lastSteps[r.listPending(state)[0].Index] = step + 1
+	}
+	var err error
+	if r.lastSteps[unawaitedIndex] == 0 {
+		err = fmt.Errorf("range %d had none of %d steps", unawaitedIndex, stepCount)
+	}
+	expectedfailure.RequireFailure(t, err, "had none of")
 }
