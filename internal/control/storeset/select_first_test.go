@@ -1,6 +1,7 @@
 package storeset
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,26 +11,23 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 )
 
-// advancingConfigStore returns next from its second snapshot on.
-type advancingConfigStore struct {
+type laggingConfigStore struct {
 	ConfigStore
-	current, next *cluster.State
+	snapshot, current *cluster.State
 }
 
-func (s *advancingConfigStore) Snapshot() *cluster.State {
-	state := s.current
-	s.current = s.next
-	return state
-}
+func (s laggingConfigStore) Snapshot() *cluster.State { return s.snapshot }
+
+func (s laggingConfigStore) ReadState(context.Context) (*cluster.State, error) { return s.current, nil }
 
 func TestStoresThatAreListedDuringTheSelectionAreNotAmbiguous(t *testing.T) {
 	unlisted, listed := cluster.NewState(1, 1), cluster.NewState(1, 1)
 	listed.Stores.Stores = []cluster.Store{{Name: "far"}, {Name: "near"}}
-	selectFirst := func(next *cluster.State) error {
-		set := New(task.System, &advancingConfigStore{current: unlisted, next: next}, "near",
+	selectFirst := func(current *cluster.State) error {
+		set := New(task.System, laggingConfigStore{snapshot: unlisted, current: current}, "near",
 			Config{Name: "far", Objects: memory.New(), LocationDigest: "a"}, Config{Name: "near", Objects: memory.New(), LocationDigest: "b"})
 		return set.SelectFirst(t.Context(), []string{"a", "b"})
 	}
 	require.ErrorIs(t, selectFirst(unlisted), ErrAmbiguous)
-	require.NoError(t, selectFirst(listed))
+	require.ErrorIs(t, selectFirst(listed), errListPending)
 }

@@ -21,6 +21,8 @@ import (
 // ErrAmbiguous means that nothing shows which store is the copy.
 var ErrAmbiguous = errors.New("the cluster uses one object store, and two have its checkpoint")
 
+var errListPending = errors.New("the list of object stores has not reached this node yet")
+
 // ConfigStore is the part of *configstore.Store that a Set uses.
 type ConfigStore interface {
 	Snapshot() *cluster.State
@@ -97,8 +99,11 @@ func (s *Set) SelectFirst(ctx context.Context, knownDigests []string) error {
 			return failure // Without one, the check of the contents refuses the store.
 		}
 	}
-	// Another node can have listed the stores since state, and copied the checkpoint.
-	if len(candidates) > 1 && len(s.configStore.Snapshot().Stores.Stores) == 0 {
+	if len(candidates) > 1 {
+		// Another node can have listed the stores since state, and copied the checkpoint. The mirror may not show that yet.
+		if current, err := s.configStore.ReadState(ctx); err != nil || len(current.Stores.Stores) > 0 {
+			return cmp.Or(err, errListPending)
+		}
 		return fmt.Errorf("%w: %q and %q; start the nodes once with only the one that they used last", ErrAmbiguous, candidates[0].Name, candidates[1].Name)
 	}
 	s.first = append(candidates, s.first)[0]

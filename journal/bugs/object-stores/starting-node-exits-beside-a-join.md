@@ -4,8 +4,9 @@
 
 **Symptom.** After a restore, a node exited with `the cluster uses one object store, and two have its checkpoint`. Its next start succeeds.
 
-**Cause.** It saw a state without listed stores, and its check of one store was slow. Another node listed both and copied the checkpoint meanwhile.
+**Cause.** Its mirror showed no listed stores, although another node had listed both and copied the checkpoint.
 
-**Fix.** Two candidates are an error only if the current state still lists no store. With a list, the selection has no effect.
+**Fix.** Two candidates are an error only if a linearizable read still shows no list. Otherwise the node repeats the selection, which ends once its mirror has the list.
+The first attempt took a second snapshot of the mirror, and the seed still failed.
 
 **Test.** `TestStoresThatAreListedDuringTheSelectionAreNotAmbiguous`.
