@@ -460,6 +460,7 @@ func (r *derivedRunner) limitDeletions(ctx context.Context, jobs []job, differen
 
 // computeExpected sets the points that the output must have in the interval of current, and covers those that wait for a status word by withheld.
 // It omits those whose status word may have expired, because they can be filler.
+// A live job also withholds its unconfirmed points, because their check in limitDeletions can block its whole lane on the object store.
 func (r *derivedRunner) computeExpected(ctx context.Context, current *job, found *difference) (withheld series.Interval) {
 	expected, err := current.evaluate(intersectIntervals(current.interval, current.instance.rule.getStoredInterval()))
 	if err != nil {
@@ -474,9 +475,11 @@ func (r *derivedRunner) computeExpected(ctx context.Context, current *job, found
 		if pointTime < wordsStart || isKept[index] {
 			continue
 		}
-		if isKept[index] = pointTime < recent.Start || pointTime >= recent.End; !isKept[index] {
+		_, isStored := slices.BinarySearch(found.actual.Times, pointTime)
+		isRecent := pointTime >= recent.Start && pointTime < recent.End
+		if isKept[index] = !isRecent && (isStored || !current.isLive); !isKept[index] {
 			withheld = uniteIntervals(withheld, series.Interval{Start: pointTime, End: pointTime + 1})
-		} else if _, isStored := slices.BinarySearch(found.actual.Times, pointTime); !isStored {
+		} else if !isStored {
 			found.unconfirmedTimes = append(found.unconfirmedTimes, pointTime)
 		}
 	}

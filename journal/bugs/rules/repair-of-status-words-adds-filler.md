@@ -11,6 +11,8 @@
 **Cost.** A job that would add points without words first reads the tags, the expiry and the deletions of its streams, as one with a deletion does. Samples within 5 s of the clock wait for their words, so they need none of that.
 The repair looks up the status streams of all inputs of derived streams.
 
+Its first version [stalled live jobs](late-samples-without-words-stall-a-lane.md).
+
 **What remains.** It cannot find a status stream whose name is lost with its metadata list. The rules then have no status stream for that input, like every query.
 
 **Test.** `TestRepairOfStatusWordsAddsNoFillerToADerivedStream`.
