@@ -466,7 +466,7 @@ func TestKnownIssueRestoreDoesNotReportTheLossOfAnUndo(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const maxSeedCount = 32 // The schedule decides whether a checkpoint follows the undo in time.
+			const maxSeedCount = 100 // The schedule decides whether a checkpoint follows the undo in time. About one seed in six shows the reversion.
 			expectedfailure.RequireIntermittentFailure(t, maxSeedCount, func(attempt int) error {
 				return findSeedViolation(makeUndoLossSettings(), *firstSeed+uint64(attempt), func(c *Cluster) {
 					formerRoots := loseUndo(c)
