@@ -8,8 +8,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
+
+// maxConcurrentSyncs lets the syncs of thousands of files share the flushes of the disk's cache.
+const maxConcurrentSyncs = 16
 
 // OpenDirectory durably creates the directory at path if it is missing, and
 // locks it exclusively until Close or the end of the process.
@@ -127,6 +131,29 @@ func (d *osDirectory) List() ([]string, error) {
 }
 
 func (d *osDirectory) SyncDirectory() error { return d.handle.Sync() }
+
+// SyncFiles avoids syncfs, which would also wait for the writes of other programs to the file system.
+func (d *osDirectory) SyncFiles(isSelected func(name string) bool) error {
+	entries, err := os.ReadDir(d.path)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSyncs)
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !isSelected(entry.Name()) {
+			continue
+		}
+		group.Go(func() error {
+			// This process cannot depend on a file that it may not read, such as the quota file of the file system.
+			if err := SyncPath(filepath.Join(d.path, entry.Name())); !errors.Is(err, os.ErrPermission) && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
 
 func (d *osDirectory) FreeBytes() (int64, error) {
 	var statistics unix.Statfs_t

@@ -31,6 +31,8 @@ type FS interface {
 	List() ([]string, error)
 	// SyncDirectory makes all earlier creations, removals and renames durable.
 	SyncDirectory() error
+	// SyncFiles makes the contents of the selected files durable, whichever program has written them.
+	SyncFiles(isSelected func(name string) bool) error
 	// FreeBytes returns the disk space that is available for new data.
 	FreeBytes() (int64, error)
 	// Close releases the directory. It does not close open files.

@@ -2,6 +2,7 @@ package roles
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -22,7 +23,7 @@ import (
 
 // RunReplica runs a journal replica on dataDirectory. It sets config.Address, config.Location and config.ProcessorCount.
 func RunReplica(ctx context.Context, env *server.Environment, dataDirectory string, config replica.Config) error {
-	directory, err := vfs.OpenDirectory(dataDirectory)
+	directory, err := openReplicaDirectory(dataDirectory)
 	if err != nil {
 		return err
 	}
@@ -50,6 +51,17 @@ func RunReplica(ctx context.Context, env *server.Environment, dataDirectory stri
 		}
 	}()
 	return fmt.Errorf("run the replica in %s: %w", dataDirectory, component.Run(ctx))
+}
+
+func openReplicaDirectory(path string) (vfs.FS, error) {
+	directory, err := vfs.OpenDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := replica.SyncPublishedFiles(directory); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
 }
 
 // delayUntilReady holds the requests of writers while the replica starts. After a refusal, each

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
@@ -78,6 +81,53 @@ func startWithLoggedRecord(t *testing.T, state *cluster.State) (*testGroup, *mem
 	config := New(Dependencies{Scheduler: task.System}, firstMember).makeStoreConfig()
 	require.NoError(t, store.StoreTails(directory, config, []*pb.ReplicationEntry{{Journal: journalID, Record: newFirstRecord()}}))
 	return g, disk
+}
+
+// copyWithoutSync returns a disk with the files of source in its page cache, as cp leaves them.
+func copyWithoutSync(t *testing.T, source *memfs.Disk) *memfs.Disk {
+	copied := memfs.New()
+	directory, err := copied.Open()
+	require.NoError(t, err)
+	defer directory.Close()
+	for name, content := range readAllFiles(t, source) {
+		file, err := directory.Create(name)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte(content), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return copied
+}
+
+func readAllFiles(t *testing.T, disk *memfs.Disk) map[string]string {
+	directory, err := disk.Open()
+	require.NoError(t, err)
+	defer directory.Close()
+	names, err := directory.List()
+	require.NoError(t, err)
+	contents := map[string]string{}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == vfs.SpaceReserveName }) {
+		content, err := vfs.ReadFile(directory, name)
+		require.NoError(t, err)
+		contents[name] = string(content)
+	}
+	return contents
+}
+
+func TestStartMakesACopiedDirectoryDurable(t *testing.T) {
+	state := cluster.NewState(1, 1)
+	state.Ranges[0] = state.Ranges[0].Transfer(journalID, 0)
+	g, original := startWithLoggedRecord(t, state)
+	disk := copyWithoutSync(t, original)
+	directory, err := disk.Open()
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(SyncPublishedFiles(directory), directory.Close()))
+	require.NoError(t, g.openDisk(disk))
+	expected := readAllFiles(t, disk)
+	for seed := range uint64(8) {
+		crashed := disk.Clone()
+		crashed.Crash(rand.New(rand.NewPCG(1, seed)))
+		require.Equal(t, expected, readAllFiles(t, crashed), "seed=%d", seed)
+	}
 }
 
 func TestStartScansTheLogOnce(t *testing.T) {

@@ -116,6 +116,17 @@ func (d *directory) SyncDirectory() error {
 	})
 }
 
+func (d *directory) SyncFiles(isSelected func(name string) bool) error {
+	return d.runOperation("SyncFiles", "", func(disk *Disk) error {
+		for name, node := range disk.entries {
+			if isSelected(name) {
+				node.sync()
+			}
+		}
+		return nil
+	})
+}
+
 func (d *directory) FreeBytes() (byteCount int64, err error) {
 	err = d.runOperation("FreeBytes", "", func(disk *Disk) error {
 		byteCount = disk.countFreeBytes()
