@@ -19,6 +19,7 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/selection"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 var discardingLogger = slog.New(slog.DiscardHandler)
@@ -108,6 +109,22 @@ func TestFrameAssembly(t *testing.T) {
 		frame := buffer.takeFrame(nil)
 		assert.Equal(t, expected, fmt.Sprint(config.AppendValues(nil, frame[14:])[:3]))
 	}
+}
+
+// The ranges of the status and of the first channel have received the preferred run 1. That of the second channel has only run 2.
+func TestKnownIssueValidFrameMixesTwoRuns(t *testing.T) {
+	l, err := buildLayout(&Output{Rate: 30}, buildFleet(1))
+	require.NoError(t, err)
+	config, err := c37118.ParseConfig(c37118.TypeConfig2, l.configBodies[c37118.TypeConfig2])
+	require.NoError(t, err)
+	buffer := newFrameBuffer(l, 0, 1)
+	for index, value := range []float64{0, 1, 2} {
+		applyChanges(buffer, l.bindColumns(), []series.Change{{Streams: []series.Stream{l.columns[index].stream}, Times: []int64{0}, Values: []float64{value}}})
+	}
+	if values := config.AppendValues(nil, buffer.takeFrame(nil)[14:]); values[0] == 0 {
+		err = fmt.Errorf("a valid frame has two runs: %v", values[:3])
+	}
+	expectedfailure.RequireFailure(t, err, "a valid frame has two runs")
 }
 
 func TestDiscontinuedChannelIsOmitted(t *testing.T) {
