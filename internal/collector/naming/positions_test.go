@@ -282,17 +282,19 @@ func TestHistoryBeginsWithoutOrderedChannels(t *testing.T) {
 		ordered, between := history[0], history[1]
 		for _, isReturn := range []bool{false, true} {
 			for _, countStep := range []uint16{0, 1} {
-				for _, mode := range []string{"first", "last", "only"} {
+				for _, mode := range []string{"first", "last", "only", "successor"} {
 					description := fmt.Sprintf("%v: isReturn=%t countStep=%d %s", history, isReturn, countStep, mode)
 					catalog, former := newFakeCatalog(), ""
 					earlier, later := catalog.createResolver(), catalog.createResolver()
 					if isReturn {
 						former = catalog.resolveFirstPhasor(t, earlier, ordered, 0, 100)
 					}
-					catalog.resolveFirstPhasor(t, earlier, between, countStep, 200)
+					if mode != "successor" { // In that mode, the earlier collector has stopped before the period between.
+						catalog.resolveFirstPhasor(t, earlier, between, countStep, 200)
+					}
 					catalog.resolveFirstPhasor(t, later, between, countStep, 250)
 					var names []string
-					for _, r := range map[string][]*Resolver{"first": {later, earlier}, "last": {earlier, later}, "only": {later}}[mode] {
+					for _, r := range map[string][]*Resolver{"first": {later, earlier}, "last": {earlier, later}, "only": {later}, "successor": {later}}[mode] {
 						names = append(names, catalog.resolveFirstPhasor(t, r, ordered, 2*countStep, 300))
 					}
 					names = append(names, catalog.resolveFirstPhasor(t, later, ordered, 2*countStep, 300),

@@ -49,7 +49,9 @@ func TestGapsOfSomeStreamsDoNotLimitAResampledJoin(t *testing.T) {
 	reader, texts := Reader{Source: source, Resampling: &resampling}, []string{`"steady"`, `unwrap(deg("stops" * 7))`, `unwrap(deg("pauses" * 7))`, `unwrap(deg("slow" * 7))`}
 	expected := collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...)
 	resampling.maxPendingCount = 200
-	require.Equal(t, expected, collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...))
+	for _, reader.Tolerance = range []time.Duration{0, time.Millisecond} {
+		require.Equal(t, expected, collectColumns(t, reader, series.AllTime, parseQuantities(texts...)...), "tolerance=%v", reader.Tolerance)
+	}
 }
 
 // The streams have their own offsets and gaps, so the pairing has evaluated each quantity up to another time.

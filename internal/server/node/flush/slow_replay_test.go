@@ -54,6 +54,7 @@ func TestSpillsContinueWhileASlowReplayGainsOnTheWrites(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			for r := startSlowReplay(t); !r.isFinished(); {
 				require.True(t, r.runSecond(recordsPerSecond), "the buffers are full with recordsPerSecond=%v", recordsPerSecond)
+				require.LessOrEqual(t, r.buffers.GetSpace().GetUtilization(), stallWatermark, "recordsPerSecond=%v", recordsPerSecond)
 			}
 		})
 	}
