@@ -17,3 +17,6 @@ In the next 210 s, the longest stall was 1.2 s before and below 50 ms after, in 
 **Cost.** Such a replay can last ten times as long as its cause. Snapshots of the range wait for it, and the node's memory is no spare copy of those writes.
 
 **Still open.** The replay of the slowest range counts, so the gain of many ranges that take turns is underestimated. A slow flush after the replay can still fill the buffers.
+
+Undos wait for such a replay too (S180). With [a slightly different schedule](copied-directory-is-not-synced.md), seed 133 of `TestSeeds` therefore exceeded its limit of 30 s: one range spilled for 18 s after its last inherited slice.
+Without the rule of the gain, its undos ended 23.5 s after the faults. No fix was tried. Ending the spills for a waiting request would stall the writes instead. `TestKnownIssueSmallGainProlongsAReplay` shows the duration.

@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // inheritedSeconds is the time for which the range of a slowReplay has spilled behind an inherited slice.
@@ -58,6 +60,23 @@ func TestSpillsContinueWhileASlowReplayGainsOnTheWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Snapshots and undos wait for the end of the replay, which would take 32 s if the writes waited instead.
+func TestKnownIssueSmallGainProlongsAReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxDuration = 2 * inheritedSeconds * time.Second
+		r := startSlowReplay(t)
+		startTime := time.Now()
+		for !r.isFinished() {
+			r.runSecond(1.25)
+		}
+		var err error
+		if duration := time.Since(startTime); duration > maxDuration {
+			err = fmt.Errorf("the replay has lasted %v, expected at most %v", duration, maxDuration)
+		}
+		expectedfailure.RequireFailure(t, err, "the replay has lasted")
+	})
 }
 
 func TestSpillsEndIfTheReplayDoesNotGainOnTheWrites(t *testing.T) {
