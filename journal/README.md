@@ -105,6 +105,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 
 - [Queries are stateless pages of compressed blocks](decisions/query-pages.md)
 - [One query layer](decisions/query-layer.md)
+- [The page judges a median by the number of its streams](decisions/median-of-the-fleet.md)
 - [Fleet-wide reads](decisions/fleet-reads.md)
 - [Tuning the reads](decisions/read-tuning.md)
 - [Cold zoom](decisions/cold-zoom.md)
@@ -167,6 +168,7 @@ found, by area. An entry describes the code of its time, and a later one can rep
 - [Independent check of the sites](decisions/independent-check-sites.md)
 - [Independent check of writes](decisions/independent-check-writes.md)
 - [The independent check of retention, tokens, fleet queries and outputs](decisions/independent-check-access.md)
+- [The check of records after the last fix](decisions/independent-check-final.md)
 - [The stages of CI](decisions/ci-stages.md)
 - [Fewer mechanisms, but more code](decisions/fewer-mechanisms.md)
 
